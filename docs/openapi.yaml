@@ -434,7 +434,7 @@ components:
     Limit:
       name: limit
       in: query
-      description: A page also ends once it reaches 1 MiB.
+      description: A page also ends once it reaches 1 MiB, toward which the recently deleted keys between its records count.
       schema: {type: integer, minimum: 1, maximum: 10000, default: 100}
     Reverse:
       name: reverse

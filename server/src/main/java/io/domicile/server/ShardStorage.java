@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 /** The log, record store and compute thread of one shard. This is the only class that chooses their implementations. */
 record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, WorkQueue computeQueue)
         implements AutoCloseable {
-    /** The store's cache gets this fraction of the shard's memory. */
+    /** The store's caches of extents and of placements each get this fraction of the shard's memory or heap, whichever is less. */
     private static final int CACHE_DIVISOR = 8;
 
     private static final int RECORD_CACHE_DIVISOR = 2;
@@ -37,7 +37,8 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
                 new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
         Scheduler scheduler = new Scheduler(deviceSchedule);
         SegmentStoreSettings storeSettings = SegmentStoreSettings.DEFAULT.withCacheBytes(
-                memoryBytes / CACHE_DIVISOR, computeRecordCacheBytes(memoryBytes, shardCount));
+                Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / shardCount) / CACHE_DIVISOR,
+                computeRecordCacheBytes(memoryBytes, shardCount));
         RecordStore store = SegmentStore.open(storeDisk, storeSettings, scheduler);
         try {
             return new ShardStorage(

@@ -40,6 +40,16 @@ public interface RecordStore extends AutoCloseable {
     /** The first byte of the keys that belong to the system. No key of a user contains it. */
     byte SYSTEM_KEY_PREFIX = (byte) 0xFF;
 
+    /** The result of {@link #scanPrefix}. */
+    enum ScanStatus {
+        /** The range or the visitor has ended the scan. */
+        COMPLETE,
+        /** The scan has visited a record and passed a page's size of deletion markers, and another record follows. */
+        PAGE_FULL,
+        /** The scan has met many new deletion markers. A repetition gets further. */
+        INTERRUPTED
+    }
+
     /** A customer's position in its history. */
     record IndexEntry(Digest digest, long sequence) {}
 
@@ -112,10 +122,8 @@ public interface RecordStore extends AutoCloseable {
      * Visits the records that have the scan's prefix and follow its {@code after_key} in its direction, until {@code
      * visitor} returns false. It omits the keys in which byte 0xFF follows the prefix, and therefore the system's keys.
      * The visitor may modify the view, but must not call the store.
-     *
-     * @return false if the scan was interrupted because it met many deletion markers. A repetition gets further.
      */
-    boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor);
+    ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor);
 
     /** Hints that these requests, which may be invalid, are about to run. It has no visible effect, and does no I/O. */
     default void prefetchRequests(List<RequestView> requests) {}

@@ -74,7 +74,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+    public ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         ByteString prefix = scan.getPrefix().toByteString();
         ByteString toKey = prefix.concat(ByteString.copyFrom(new byte[] {SYSTEM_KEY_PREFIX}));
         scanRecords(new Digest(digestHigh, digestLow), prefix, toKey, scan.getReverse(), record -> {
@@ -82,7 +82,7 @@ public final class ModelRecordStore implements RecordStore {
             boolean isSkipped = !scan.getAfterKey().isEmpty() && (scan.getReverse() ? order >= 0 : order <= 0);
             return isSkipped || visitor.test(RecordView.copyOf(record));
         });
-        return true;
+        return ScanStatus.COMPLETE;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.ScanStatus;
 import java.util.function.Predicate;
 
 /** Encodes one page of a scan from applied state, in one step and therefore consistently. It is reusable. */
@@ -18,6 +19,7 @@ final class ScanPage {
     private boolean keysOnly;
     private int remainingCount;
     private long byteCount;
+    private long readByteCount;
 
     ScanPage(RecordStore store) {
         this.store = store;
@@ -31,9 +33,16 @@ final class ScanPage {
         remainingCount = scan.getLimit();
         byteCount = 0;
         int resultOffset = output.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
-        boolean isComplete = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+        ScanStatus status = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+        output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, status == ScanStatus.PAGE_FULL);
         output.endPaddedMessage(resultOffset);
-        return isComplete;
+        readByteCount += byteCount;
+        return status != ScanStatus.INTERRUPTED;
+    }
+
+    /** Returns the size of the records that all pages have read. */
+    long getReadByteCount() {
+        return readByteCount;
     }
 
     private boolean addRecord(RecordView record) {

@@ -12,6 +12,7 @@ public final class RecordView {
     private long version;
     private boolean deleted;
     private long expiresAtMillis;
+    private boolean needsValue = true;
 
     public static RecordView copyOf(StoredRecord record) {
         return new RecordView().readFields(new ProtoReader().wrap(new Slice().wrap(record.toByteArray())));
@@ -41,6 +42,16 @@ public final class RecordView {
         this.version = version;
         this.deleted = deleted;
         this.expiresAtMillis = expiresAtMillis;
+    }
+
+    public boolean needsValue() {
+        return needsValue;
+    }
+
+    /** With false, a store that reads a record into this view may leave a large value empty. {@link #clear} keeps it. */
+    public RecordView setNeedsValue(boolean newNeedsValue) {
+        needsValue = newNeedsValue;
+        return this;
     }
 
     /** Makes this a view of the same record as {@code other}. */

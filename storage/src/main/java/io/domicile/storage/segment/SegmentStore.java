@@ -164,7 +164,7 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
+    public ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         return reader.scanPrefix(digestHigh, digestLow, scan, visitor);
     }
 

@@ -10,7 +10,9 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.ScanStatus;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,11 +88,45 @@ class DeletionMarkerScanTest {
         ScanView scan =
                 RecordCacheTest.createScan(Scan.newBuilder().setReverse(true).setLimit(5));
         assertThat(store.scanPrefix(DIGEST.high(), DIGEST.low(), scan, _ -> true))
-                .isFalse();
+                .isEqualTo(ScanStatus.INTERRUPTED);
 
         mutateRange(0, 1, false);
 
         assertThat(scanKeys("", true, 5)).containsExactly(formatKey(1), formatKey(0));
+    }
+
+    /** The deleted ranges between 10,000 such records exceed the memory that the store has for them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesOverSparseDeletionsOfLongKeysEndAndOmitNoRecord(boolean reverse) {
+        store.setRetainsDeletions(true);
+        for (int index = 0; index < 10_000; index++) {
+            String key = formatKey(index) + "k".repeat(400);
+            List<StoredRecord> mutations = new ArrayList<>(List.of(createRecord(key, "v")));
+            IntStream.range(10, 42).forEach(suffix -> mutations.add(createDeletion(key + suffix)));
+            store.apply(DIGEST, createHeader(++sequence, 0), false, mutations);
+            expectedKeys.add(key);
+        }
+        Scan.Builder scan = Scan.newBuilder().setReverse(reverse).setLimit(10_000);
+        List<String> keys = new ArrayList<>();
+
+        for (ScanStatus status = null; status != ScanStatus.COMPLETE; ) {
+            List<String> page = new ArrayList<>();
+            status = store.scanPrefix(
+                    DIGEST.high(),
+                    DIGEST.low(),
+                    RecordCacheTest.createScan(scan),
+                    record -> page.add(record.getKey().toByteString().toStringUtf8()));
+            if (status == ScanStatus.INTERRUPTED) {
+                // Each step finds 64 new ranges.
+                assertThat(++interruptionCount).isLessThan(200);
+            } else {
+                keys.addAll(page);
+                scan.setAfterKey(ByteString.copyFromUtf8(page.getLast()));
+            }
+        }
+
+        assertThat(keys).isEqualTo(List.copyOf(reverse ? expectedKeys.reversed() : expectedKeys));
     }
 
     private void mutateRange(int fromIndex, int toIndex, boolean deletes) {
@@ -113,12 +149,13 @@ class DeletionMarkerScanTest {
                 .setReverse(reverse)
                 .setLimit(limit));
         List<String> keys = new ArrayList<>();
-        while (!store.scanPrefix(
-                DIGEST.high(),
-                DIGEST.low(),
-                scan,
-                record -> keys.size() < limit
-                        && keys.add(record.getKey().toByteString().toStringUtf8()))) {
+        while (store.scanPrefix(
+                        DIGEST.high(),
+                        DIGEST.low(),
+                        scan,
+                        record -> keys.size() < limit
+                                && keys.add(record.getKey().toByteString().toStringUtf8()))
+                == ScanStatus.INTERRUPTED) {
             keys.clear();
             interruptionCount++;
         }

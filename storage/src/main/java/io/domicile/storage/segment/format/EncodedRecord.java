@@ -100,11 +100,20 @@ public final class EncodedRecord {
 
     /** Returns a deletion without a version, which stands for a record whose value is not loaded. */
     public static EncodedRecord encodeKey(byte[] key) {
-        RecordView deletion = new RecordView();
-        deletion.getKey().wrap(key);
-        deletion.setMetadata(0, true, 0);
-        byte[] encoded = new byte[computeLengthBytes(deletion)];
-        encode(deletion, encoded, 0);
+        return encodeWithoutValue(key, 0, /* deleted= */ true);
+    }
+
+    /** Returns a record with an empty value. */
+    public static EncodedRecord encodeVersion(byte[] key, long version) {
+        return encodeWithoutValue(key, version, /* deleted= */ false);
+    }
+
+    private static EncodedRecord encodeWithoutValue(byte[] key, long version, boolean deleted) {
+        RecordView record = new RecordView();
+        record.getKey().wrap(key);
+        record.setMetadata(version, deleted, 0);
+        byte[] encoded = new byte[computeLengthBytes(record)];
+        encode(record, encoded, 0);
         return new EncodedRecord(encoded, 0, encoded.length);
     }
 

@@ -64,12 +64,12 @@ public final class Changes {
                 + (unsorted == null ? memtable.getMemoryBytes() : unsorted.older.getMemoryBytes() + unsorted.byteCount);
     }
 
-    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {
+    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key, boolean needsValue) {
         EncodedRecord record = memtable.findRecord(key);
         if (record == null && spillingMemtable != null) {
             record = spillingMemtable.findRecord(key);
         }
-        return record != null ? record : reader.findRecord(spilledExtents, 0, spilledExtents.length, key);
+        return record != null ? record : reader.findRecord(spilledExtents, 0, spilledExtents.length, key, needsValue);
     }
 
     public void addSourcesTo(MergingCursor cursor) {

@@ -200,14 +200,14 @@ public final class Customer {
     }
 
     /** Returns the newest record or deletion of {@code key}. */
-    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key) {
+    public @Nullable EncodedRecord findRecord(ExtentReader reader, byte[] key, boolean needsValue) {
         for (Changes layer = getNewestLayer(); layer != null; layer = getOlderLayer(layer)) {
-            EncodedRecord record = layer.findRecord(reader, key);
+            EncodedRecord record = layer.findRecord(reader, key, needsValue);
             if (record != null || layer.cleared) {
                 return record;
             }
         }
-        return reader.findRecord(extents, 0, extents.length, key);
+        return reader.findRecord(extents, 0, extents.length, key, needsValue);
     }
 
     public void addSourcesTo(MergingCursor cursor) {

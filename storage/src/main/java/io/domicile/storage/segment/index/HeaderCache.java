@@ -4,11 +4,11 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +16,25 @@ import org.jspecify.annotations.Nullable;
  * share a few placements, which always stay in memory. The other placements are evicted in FIFO order.
  */
 public final class HeaderCache {
-    /** Each placement is allowed this many bytes of {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
+    /** The objects of a placement, and of each of its moves, take about this much heap beyond their encoding. */
     private static final int CACHE_BYTES_PER_PLACEMENT = 512;
 
     private static final int MAX_SHARED_PLACEMENTS = 4096;
 
     private final Map<Placement, Placement> sharedPlacements = new HashMap<>();
 
-    /** One element for each time that a customer got a placement of its own. */
-    private final Queue<Customer> evictionQueue = new ArrayDeque<>();
+    /** The charged size of each placement that is not shared, oldest first. */
+    private final SequencedMap<Customer, Integer> evictionQueue = new LinkedHashMap<>();
 
-    private final long capacity;
+    /** Placements may take {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
+    private final long capacityBytes;
+
+    private long chargedBytes;
 
     private long customerCount;
 
     public HeaderCache(SegmentStoreSettings settings) {
-        capacity = settings.cacheBytes() / CACHE_BYTES_PER_PLACEMENT;
+        capacityBytes = settings.cacheBytes();
     }
 
     /** Returns the header of a customer that is present, or null if only its descriptor has it. */
@@ -93,27 +96,33 @@ public final class HeaderCache {
         Placement shared = findSharedPlacement(placement);
         if (shared == null
                 && isShareable(placement)
-                && sharedPlacements.size() < Math.min(capacity, MAX_SHARED_PLACEMENTS)) {
+                && sharedPlacements.size()
+                        < Math.min(capacityBytes / CACHE_BYTES_PER_PLACEMENT, MAX_SHARED_PLACEMENTS)) {
             sharedPlacements.put(placement, placement);
             shared = placement;
         }
         customer.placement = shared != null ? shared : placement;
+        chargedBytes -= Objects.requireNonNullElse(evictionQueue.remove(customer), 0);
         if (shared == null) {
-            evictionQueue.add(customer);
+            int byteCount = placement.getSerializedSize() + CACHE_BYTES_PER_PLACEMENT * (1 + placement.getMovesCount());
+            evictionQueue.put(customer, byteCount);
+            chargedBytes += byteCount;
             // A second attempt makes up for the customers that could not be evicted earlier.
             evictOldest();
             evictOldest();
         }
     }
 
+    /** Evicts placements until they fit, or until the oldest one is unsaved. That one becomes the newest. */
     private void evictOldest() {
-        if (evictionQueue.size() <= capacity) {
-            return;
-        }
-        Customer customer = evictionQueue.remove();
-        if (customer.hasPendingChanges() || customer.flushing != null) {
-            evictionQueue.add(customer);
-        } else if (customer.placement != null && findSharedPlacement(customer.placement) == null) {
+        while (chargedBytes > capacityBytes) {
+            Map.Entry<Customer, Integer> oldest = evictionQueue.pollFirstEntry();
+            Customer customer = oldest.getKey();
+            if (customer.hasPendingChanges() || customer.flushing != null) {
+                evictionQueue.put(customer, oldest.getValue());
+                return;
+            }
+            chargedBytes -= oldest.getValue();
             customer.placement = null;
         }
     }

@@ -35,11 +35,12 @@ final class LayerReader {
     boolean readRecord(Customer customer, Slice key, boolean mayHaveChanged, RecordView target) {
         EncodedRecord record;
         if (!mayHaveChanged || !buffer.mayHaveChanged(customer, key)) {
-            record = extentReader.findRecord(customer.extents, 0, customer.extents.length, key.toByteArray());
+            record = extentReader.findRecord(
+                    customer.extents, 0, customer.extents.length, key.toByteArray(), target.needsValue());
         } else if (buffer.findUnsortedMutation(customer, key, target)) {
             return !target.isDeleted();
         } else {
-            record = customer.findRecord(extentReader, key.toByteArray());
+            record = customer.findRecord(extentReader, key.toByteArray(), target.needsValue());
         }
         if (record == null || record.isDeleted()) {
             return false;

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.read;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Limits;
 import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
@@ -19,6 +20,8 @@ final class RangeScanner {
     enum Outcome {
         END_OF_RANGE,
         ENDED_BY_VISITOR,
+        /** The markers that it has passed fill a page, and a record follows. */
+        PAGE_FULL,
         /** It has passed its limit of deletion markers. A repetition seeks past those. */
         INTERRUPTED
     }
@@ -54,12 +57,21 @@ final class RangeScanner {
         MergingCursor cursor = openCursor(customer, reverse ? toKey : fromKey, reverse, 0);
         newRangeCount = 0;
         int markerCount = 0;
+        long markerBytes = 0;
+        boolean hasVisited = false;
         // No record lies between this key and the cursor.
         byte[] edgeKey = null;
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             if (reverse ? record.compareKey(fromKey) < 0 : toKey != null && record.compareKey(toKey) >= 0) {
                 break;
-            } else if (!record.isDeleted()) {
+            }
+            markerBytes += record.isDeleted() ? RECORD_OVERHEAD_BYTES + record.getLengthBytes() : 0;
+            if (!record.isDeleted()) {
+                // Each repetition passes these markers again, so they must be bounded, and with them the page's ranges.
+                if (isBounded && hasVisited && markerBytes >= Limits.SCAN_PAGE_BYTES) {
+                    return Outcome.PAGE_FULL;
+                }
+                hasVisited = true;
                 markerCount = 0;
                 edgeKey = null;
                 if (!visitor.test(record)) {

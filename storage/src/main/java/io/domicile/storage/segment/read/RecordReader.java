@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.RecordStore.ScanStatus;
 import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.cache.KeyFilters;
 import io.domicile.storage.segment.cache.NewestRecords;
@@ -28,6 +29,7 @@ import io.domicile.storage.segment.run.ExtentSource.MissException;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
@@ -136,24 +138,23 @@ public final class RecordReader implements AutoCloseable {
                 && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
     }
 
-    public boolean scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> pageVisitor) {
+    public ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> pageVisitor) {
         Predicate<RecordView> visitor = hasReadLimit ? record -> pageVisitor.test(chargeRecord(record)) : pageVisitor;
         Customer customer = findIntactCustomer(digestHigh, digestLow);
         if (customer == null) {
-            return true;
+            return ScanStatus.COMPLETE;
         }
         readCount++;
         try {
             if (!scan.startsAtGreatestKey()) {
                 missCount++;
-                return !readLayers(customer, true, () -> scanPage(customer, scan, visitor) == Outcome.INTERRUPTED);
+                return scanLayers(customer, () -> scanPage(customer, scan, visitor));
             } else if (!scanCachedRecords(customer, scan, visitor)) {
                 missCount++;
                 recordMiss(customer);
-                return !readLayers(
-                        customer, true, () -> scanOlderRecords(customer, scan, visitor) == Outcome.INTERRUPTED);
+                return scanLayers(customer, () -> scanOlderRecords(customer, scan, visitor));
             }
-            return true;
+            return ScanStatus.COMPLETE;
         } finally {
             scannedRecord.clear();
         }
@@ -231,7 +232,10 @@ public final class RecordReader implements AutoCloseable {
         missCount++;
         recordMiss(customer);
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
-            cache.putRecord(customer, target, keyHash);
+            // An empty value may stand for one that was not read.
+            if (target.needsValue() || !target.getValue().isEmpty()) {
+                cache.putRecord(customer, target, keyHash);
+            }
             return true;
         }
         if (filtered == KeyFilters.Result.NO_FILTER) {
@@ -242,6 +246,19 @@ public final class RecordReader implements AutoCloseable {
             cache.putRecord(customer, target, keyHash);
         }
         return false;
+    }
+
+    private ScanStatus scanLayers(Customer customer, Supplier<Outcome> scan) {
+        Outcome[] outcome = {Outcome.END_OF_RANGE};
+        readLayers(customer, true, () -> {
+            outcome[0] = scan.get();
+            return true;
+        });
+        return switch (outcome[0]) {
+            case END_OF_RANGE, ENDED_BY_VISITOR -> ScanStatus.COMPLETE;
+            case PAGE_FULL -> ScanStatus.PAGE_FULL;
+            case INTERRUPTED -> ScanStatus.INTERRUPTED;
+        };
     }
 
     private Outcome scanPage(Customer customer, ScanView scan, Predicate<RecordView> visitor) {

@@ -46,7 +46,7 @@ public final class ExtentReader {
         this.cache = new ExtentCache(settings.cacheBytes());
     }
 
-    /** Refuses to read the blocks that hold a value of more than {@code byteCount} bytes, or with 0 none. */
+    /** Refuses to read a value of more than {@code byteCount} bytes that has its own extent, or with 0 none. */
     public void setReadLimit(int byteCount) {
         // A block that exceeds the normal size has one record.
         maxBlockBytes =
@@ -59,12 +59,22 @@ public final class ExtentReader {
 
     /** Returns the newest record or deletion of {@code key} in the whole runs from {@code fromIndex} to {@code toIndex}. */
     public @Nullable EncodedRecord findRecord(long[] extents, int fromIndex, int toIndex, byte[] key) {
+        return findRecord(extents, fromIndex, toIndex, key, /* needsValue= */ true);
+    }
+
+    /** Unless it {@code needsValue}, a record that has its own extent gets an empty value, and its block is not read. */
+    public @Nullable EncodedRecord findRecord(
+            long[] extents, int fromIndex, int toIndex, byte[] key, boolean needsValue) {
         int keyHash = Bytes.computeChecksum(key, 0, key.length);
         for (int runEnd = toIndex; runEnd > fromIndex; ) {
             int runStart = Runs.findRunStart(extents, runEnd);
             long address = extents[findExtent(extents, runStart, runEnd, key)];
             Extent extent = getExtent(address);
-            if (extent.mayContainKey(keyHash)) {
+            byte[] onlyKey = extent.findOnlyKey();
+            if (onlyKey != null ? Arrays.equals(onlyKey, key) : extent.mayContainKey(keyHash)) {
+                if (onlyKey != null && !needsValue && extent.getHighestVersion() != Long.MAX_VALUE) {
+                    return EncodedRecord.encodeVersion(key, extent.getHighestVersion());
+                }
                 Block block = readBlock(address, extent, extent.findBlock(key));
                 int index = block.findLowerBound(key);
                 if (index < block.getRecordCount() && block.getRecord(index).compareKey(key) == 0) {
@@ -112,7 +122,8 @@ public final class ExtentReader {
         }
         int startOffset = extent.getBlockStart(blockIndex);
         int endOffset = extent.getBlockEnd(blockIndex);
-        if (endOffset - startOffset > maxBlockBytes) {
+        // A block with several records, or one that a cursor opens for its keys, is also read for other records.
+        if (endOffset - startOffset > maxBlockBytes && extent.findOnlyKey() != null) {
             throw new ReadLimitException();
         }
         Slice block = readBytes(address, startOffset, endOffset - startOffset);
