@@ -239,14 +239,20 @@ public final class DomicileClient implements AutoCloseable {
             String customerId, String home, @Nullable Boolean pinned, PlacementOptions options) {
         return sender.sendRequest(
                 () -> {
-                    Rehome.Builder rehome = Rehome.newBuilder().setHome(getLocalRegionIndex(home));
+                    // After a move, this jurisdiction has the result of a keyed re-home abroad.
+                    Topology.Location target = getLocation(home);
+                    boolean hasKey = !options.idempotencyKey().toByteString().isEmpty();
+                    Rehome.Builder rehome =
+                            Rehome.newBuilder().setHome(hasKey ? target.regionIndex() : getLocalRegionIndex(home));
                     if (pinned != null) {
                         rehome.setPinned(pinned);
                     }
                     options.expectedEpoch().ifPresent(rehome::setExpectedEpoch);
                     return encoder.encodeCommand(
                             customerId,
-                            Request.newBuilder().setRehome(rehome),
+                            Request.newBuilder()
+                                    .setRehome(rehome)
+                                    .setHomeJurisdiction(target.jurisdiction().name()),
                             new RequestOptions(options.idempotencyKey(), false));
                 },
                 decoder::decodePlacement);
@@ -361,6 +367,10 @@ public final class DomicileClient implements AutoCloseable {
     @Override
     public void close() {
         dispatcher.close();
+    }
+
+    void limitReplays() {
+        encoder.limitReplays();
     }
 
     boolean isIoThread() {

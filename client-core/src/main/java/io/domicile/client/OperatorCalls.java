@@ -12,6 +12,14 @@ import java.util.concurrent.CompletableFuture;
 public final class OperatorCalls {
     private OperatorCalls() {}
 
+    /**
+     * Makes {@link RequestOptions#maxReadBytes} cover the stored result of a repeated write too. The caller must then repeat
+     * every {@code too_large} request without a limit, because it may have taken effect earlier.
+     */
+    public static void limitReplays(DomicileClient client) {
+        client.limitReplays();
+    }
+
     public static CompletableFuture<List<ShardReport>> getShardReports(DomicileClient client, ShardStatusQuery query) {
         return client.getShardReports(query);
     }

@@ -32,6 +32,8 @@ final class RequestEncoder {
     @SuppressWarnings("ThreadLocalUsage") // Each client has its own secret.
     private final ThreadLocal<Digester> digester;
 
+    private volatile boolean limitsReplays;
+
     /** Provides the empty writer into which a request is encoded. */
     interface WriterSource {
         ProtoWriter getWriter(int minCapacityBytes);
@@ -42,6 +44,10 @@ final class RequestEncoder {
         issuers = jurisdictions.toArray(String[]::new);
         encodedIssuers = jurisdictions.stream().map(ByteString::copyFromUtf8).toArray(ByteString[]::new);
         digester = ThreadLocal.withInitial(() -> new Digester(clusterSecret));
+    }
+
+    void limitReplays() {
+        limitsReplays = true;
     }
 
     /** Validates a transaction, makes it the request of {@code call}, and returns its bytes. */
@@ -67,6 +73,7 @@ final class RequestEncoder {
         }
         throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), contentBytes));
         ProtoWriter writer = beginRequest(digest, issuer, options, byteCount, call);
+        writer.writeBool(Request.LIMITS_REPLAY_FIELD_NUMBER, limitsReplays && isWrite && options.maxReadBytes() > 0);
         writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, byteCount);
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);

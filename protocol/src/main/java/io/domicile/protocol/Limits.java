@@ -34,6 +34,12 @@ public final class Limits {
     /** Bounds an encoded request, so that a node can forward any valid one in a frame. */
     public static final int MAX_REQUEST_BYTES = MAX_TRANSACTION_BYTES + (1 << 20);
 
+    /**
+     * No customer has this epoch, so a command that expects it only asks for the current one, or for the result of the
+     * same command without an epoch. It leaves its idempotency key unused.
+     */
+    public static final long QUERY_EPOCH = Long.MAX_VALUE;
+
     /** Bounds a frame on any connection. The largest entry holds a transaction and its stored result. */
     public static final int MAX_FRAME_BYTES = 24 << 20;
 

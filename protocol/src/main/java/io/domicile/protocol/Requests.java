@@ -22,7 +22,7 @@ public final class Requests {
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
             case TRANSACTION -> hasMutation(request.getTransaction());
-            case CREATE_CUSTOMER, REHOME, START_MOVE -> true;
+            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS -> true;
             default -> false;
         };
     }

@@ -2,6 +2,7 @@ package io.domicile.server;
 
 import static io.domicile.server.RunningCluster.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
@@ -194,6 +195,50 @@ class HttpInputTest extends ClusterFixture {
                 parseBody(200, nodes.sendRequest("eu-admin", "GET", path, "", key));
             }
         }
+    }
+
+    /** Version 0.1.0 accepted such a request over HTTP too. */
+    @Test
+    void replaysAKeyedRehomeThatHadNoEpoch() throws IOException, InterruptedException {
+        client.rehome(CUSTOMER_ID, "eu-2", null, RequestOptions.withIdempotencyKey("key"))
+                .join();
+        client.rehome(CUSTOMER_ID, "eu-3").join();
+
+        assertThat(parseBody(
+                                200,
+                                sendPlacementCommands(CUSTOMER, "", "Idempotency-Key", "key")
+                                        .getFirst())
+                        .required("epoch")
+                        .asLong())
+                .isEqualTo(2);
+        assertThat(client.locate(CUSTOMER_ID).join().home()).isEqualTo("eu-3");
+    }
+
+    @Test
+    void keyOfARehomeCoversItsJurisdictionAfterAMove() throws IOException, InterruptedException {
+        RequestOptions key = RequestOptions.withIdempotencyKey("key");
+        client.rehome(CUSTOMER_ID, "eu-2", null, key).join();
+        nodes.startJurisdictions("us");
+        String moveId = parseBody(202, sendHome("/moves", "us-1", "2"))
+                .required("move_id")
+                .asText();
+        nodes.pollUntil(
+                "eu-admin",
+                CUSTOMER + "/moves/" + moveId,
+                response -> response.body().contains("\"done\""));
+        DomicileClient destination = nodes.openClient("us-app");
+
+        assertThat(destination.rehome(CUSTOMER_ID, "eu-2", null, key).join())
+                .extracting(Placement::home, Placement::epoch)
+                .containsExactly("eu-2", 2L);
+        assertThatThrownBy(
+                        () -> destination.rehome(CUSTOMER_ID, "us-2", null, key).join())
+                .hasMessageContaining("different request");
+        assertThatThrownBy(() -> destination
+                        .rehome(CUSTOMER_ID, "eu-2", null, RequestOptions.withIdempotencyKey("new"))
+                        .join())
+                .hasMessageContaining("only a move changes the jurisdiction");
+        assertThat(destination.locate(CUSTOMER_ID).join().home()).isEqualTo("us-1");
     }
 
     @Test

@@ -49,6 +49,7 @@ public abstract class Call {
     Request.CommandCase command = Request.CommandCase.COMMAND_NOT_SET;
     boolean isQuorumRead;
     boolean isWrite;
+    private boolean canChangeState;
     boolean needsResidence;
 
     @Nullable
@@ -166,6 +167,7 @@ public abstract class Call {
         command = Request.CommandCase.TRANSACTION;
         this.isQuorumRead = isQuorumRead;
         this.isWrite = isWrite;
+        canChangeState = isWrite;
         needsResidence = true;
         encodedRequest = encoded;
         requestBytes = encoded.getLength();
@@ -180,6 +182,7 @@ public abstract class Call {
         command = request.getCommandCase();
         isQuorumRead = request.getQuorumRead();
         isWrite = request.isWrite();
+        canChangeState = request.canChangeState();
         validationFailure = RequestValidator.validate(request);
         boolean isPlacementCommand = command == Request.CommandCase.REHOME || command == Request.CommandCase.START_MOVE;
         placementFields = isPlacementCommand ? Request.newBuilder() : null;
@@ -329,10 +332,7 @@ public abstract class Call {
     }
 
     final boolean canChangeState() {
-        return switch (command) {
-            case ABORT_MOVE, RESTORE_RECORDS, RETIRE_DISK, FORCE_REBUILD -> true;
-            default -> requestId != null;
-        };
+        return canChangeState;
     }
 
     final void extendResidence(long expiryNanos) {

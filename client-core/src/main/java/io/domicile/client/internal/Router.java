@@ -251,7 +251,7 @@ final class Router {
                 call.lastFailure = failure;
             }
             backOff(call, MIN_OVERLOAD_BACKOFF_NANOS, MAX_OVERLOAD_BACKOFF_NANOS);
-        } else if (call.hasUnknownOutcome && call.requestId != null) {
+        } else if (call.hasUnknownOutcome) {
             calls.failCall(call, failure);
         } else {
             finishCall(call, link, response);

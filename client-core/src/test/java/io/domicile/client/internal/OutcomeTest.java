@@ -10,6 +10,7 @@ import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_CONDITION_FAILE
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_MOVING;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_OVERLOADED;
+import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_PERMISSION_DENIED;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_UNAVAILABLE;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_WRONG_JURISDICTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +22,9 @@ import io.domicile.client.internal.ScriptedCluster.RecordedCall;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.MalformedMessageException;
+import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +65,20 @@ class OutcomeTest {
                 .isEqualTo(FAILURE_CODE_OUTCOME_UNKNOWN);
         assertThat(runAfterUnknownOutcome(fail(FAILURE_CODE_MOVING)).getFailureCode())
                 .isEqualTo(FAILURE_CODE_OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void anUnfencedRefusalOfAnAbortAfterAnUnknownOutcomeIsNotDefinite() {
+        cluster.answerRequests(attempt -> fail(
+                attempt.request().getAfterUnknownOutcome()
+                        ? FAILURE_CODE_PERMISSION_DENIED
+                        : FAILURE_CODE_OUTCOME_UNKNOWN));
+
+        RecordedCall call = cluster.runCall(
+                Request.newBuilder().setAbortMove(MoveReference.newBuilder().setAttempt(1)));
+        cluster.advanceMillis(100);
+
+        assertThat(call.getFailureCode()).isEqualTo(FAILURE_CODE_OUTCOME_UNKNOWN);
     }
 
     @Test

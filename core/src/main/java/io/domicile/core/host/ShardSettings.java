@@ -54,6 +54,11 @@ public record ShardSettings(
                 (long) MAX_MOVE_WINDOW_CHUNKS * chunkBytes);
     }
 
+    /** Returns the size of the responses that await a commit, from which writes with a large result are refused. */
+    public long getDeferredResponseBytes() {
+        return Math.max(checkpointBytes, MIN_CHECKPOINT_BYTES) / 2;
+    }
+
     /** Returns the part of the retained log that is kept even if it is too short for the follower furthest behind. */
     public long getRecentLogBytes() {
         return Math.min(retainedLogBytes, DEFAULT.retainedLogBytes);

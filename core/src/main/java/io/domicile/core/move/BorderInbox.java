@@ -232,7 +232,8 @@ public final class BorderInbox {
         BorderTask(RelayedBorderMessage relayed, @Nullable QueuedChunk queuedChunk) {
             this.queuedChunk = queuedChunk;
             message = relayed.getMessage();
-            resetTask(message.getDigestHigh(), message.getDigestLow(), relayed.getMinSequence(), false);
+            // The other replies state only what stays true once it is committed.
+            resetTask(message.getDigestHigh(), message.getDigestLow(), relayed.getMinSequence(), message.hasLocate());
             hopCount = relayed.getHopCount();
         }
 

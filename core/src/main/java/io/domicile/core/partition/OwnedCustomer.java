@@ -40,6 +40,11 @@ public final class OwnedCustomer {
 
     private boolean needsNextStep;
 
+    /** A heartbeat round that started after the task's arrival has confirmed the leader. */
+    private boolean hasQuorum;
+
+    private boolean needsQuorum;
+
     @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
     OwnedCustomer() {}
 
@@ -82,6 +87,25 @@ public final class OwnedCustomer {
         boolean wasRequested = needsNextStep;
         needsNextStep = false;
         return wasRequested;
+    }
+
+    /**
+     * Returns whether the applied state is current whatever the clocks do, which a command needs for a definite answer
+     * that commits nothing. Otherwise the task must return false, and runs again after a heartbeat round.
+     */
+    public boolean tryConfirmByQuorum() {
+        needsQuorum = !hasQuorum;
+        return hasQuorum;
+    }
+
+    void setHasQuorum(boolean newHasQuorum) {
+        hasQuorum = newHasQuorum;
+        needsQuorum = false;
+    }
+
+    /** Returns whether {@link #tryConfirmByQuorum} has returned false in this execution. */
+    public boolean needsQuorum() {
+        return needsQuorum;
     }
 
     public Digest getDigest() {

@@ -23,6 +23,12 @@ public final class Router {
     /** A task waits this long into an election. After that, another replica probably knows more. */
     private static final long ELECTION_WAIT_MILLIS = 300;
 
+    /**
+     * A turn is one batch of requests, the tasks that are woken together, or those that peers send in one cycle. Once it has
+     * read or sent this much, its other tasks run as background steps, so that the loop can send its heartbeats.
+     */
+    private static final long MAX_TURN_BYTES = 8 << 20;
+
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
@@ -31,7 +37,7 @@ public final class Router {
     private final WaitList waitList;
     private final Heartbeats heartbeats;
 
-    /** The tasks that have ended one step of a long piece of work. */
+    /** The tasks that have ended one step of a long piece of work, or did not fit into their turn. */
     private final ArrayDeque<RoutedTask> steppingTasks = new ArrayDeque<>();
 
     private final LoopScheduler.Task stepRunner;
@@ -43,6 +49,8 @@ public final class Router {
     private long leaseHolderMask;
 
     private boolean isInBatch;
+    private long turnBytes;
+    private long turnRunCount;
 
     public Router(
             ShardSettings settings,
@@ -69,12 +77,18 @@ public final class Router {
      */
     public void runBatch(Runnable batch) {
         isInBatch = true;
+        turnBytes = 0;
         try {
             batch.run();
         } finally {
             isInBatch = false;
             forgetLeases();
         }
+    }
+
+    /** Adds the bytes that the running task has read or sent. */
+    public void chargeTurn(long byteCount) {
+        turnBytes += byteCount;
     }
 
     /** Returns the customer if this replica can act on it right now. */
@@ -118,11 +132,17 @@ public final class Router {
             }
         } else if ((!leader.isServing() && !mayReadEarly(task, leader)) || !confirmLeadership(task, leader)) {
             deferTask(task, group);
+        } else if (isTurnOver()) {
+            deferStep(task);
         } else if (!isLoaded(task)) {
             deferTask(task, task);
         } else if (tryExecute(task, leader)) {
             partition.countWork();
+        } else if (customer.needsQuorum()) {
+            task.needsQuorum = true;
+            dispatch(task);
         } else if (customer.takeStepRequest()) {
+            counters.count(Counter.SCANS_INTERRUPTED);
             deferStep(task);
         } else {
             deferTask(task, task.getDigest());
@@ -140,8 +160,15 @@ public final class Router {
         return mayRead;
     }
 
+    private boolean isTurnOver() {
+        if (turnRunCount != waitList.getRunCount()) {
+            turnRunCount = waitList.getRunCount();
+            turnBytes = 0;
+        }
+        return turnBytes > MAX_TURN_BYTES;
+    }
+
     private void deferStep(RoutedTask task) {
-        counters.count(Counter.SCANS_INTERRUPTED);
         if (tryAdmitWait(task)) {
             steppingTasks.add(task);
             stepRunner.wakeTask();
@@ -151,6 +178,7 @@ public final class Router {
     private boolean runNextStep() {
         RoutedTask task = steppingTasks.poll();
         if (task != null) {
+            turnBytes = 0;
             resume(task);
         }
         return !steppingTasks.isEmpty();
@@ -159,16 +187,18 @@ public final class Router {
     /** Returns false if the task must wait for the customer's next change or its repair. */
     private boolean tryExecute(RoutedTask task, Leader leader) {
         OwnedCustomer customer = task.customer;
+        customer.setHasQuorum(task.needsQuorum);
         try {
             if (!customer.tryAcquire(leader)) {
                 return false;
             }
             Damage damage = customers.findDamage(task.digestHigh, task.digestLow);
             if (damage != null && task.needsIntactRecords(customer.getAppliedHeader())) {
-                if (damage.isUnrepairable()) {
+                boolean isRefused = damage.isUnrepairable() && customer.tryConfirmByQuorum();
+                if (isRefused) {
                     task.refuseDamaged(customer.getAppliedHeader(), true);
                 }
-                return damage.isUnrepairable();
+                return isRefused;
             }
             customer.setRecordsLost(damage != null && damage.isUnrepairable());
             return task.execute(customer);

@@ -14,9 +14,15 @@ public final class WaitList {
     private final Map<Object, List<Runnable>> waiting = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
     private int size;
+    private long runCount;
 
     public int getSize() {
         return size;
+    }
+
+    /** Returns the number of calls of {@link #runReady}, which every cycle of the loop makes. */
+    long getRunCount() {
+        return runCount;
     }
 
     void add(Object key, Runnable task) {
@@ -47,6 +53,7 @@ public final class WaitList {
 
     /** Returns whether any task ran. */
     public boolean runReady() {
+        runCount++;
         boolean ran = !ready.isEmpty();
         while (!ready.isEmpty()) {
             size--;

@@ -128,6 +128,11 @@ public final class Leader {
         return lease.getConfirmedRound();
     }
 
+    /** Returns whether a quorum supports a heartbeat that was sent after the clock showed {@code millis}, at any clock rate. */
+    public boolean isConfirmedAfter(long millis) {
+        return lease.isConfirmedAfter(millis);
+    }
+
     /** Returns whether no heartbeat has carried this leadership yet. */
     public boolean isUnclaimed() {
         return !claimed;

@@ -17,6 +17,7 @@ final class Lease {
     private long leaseUntilMillis;
     private long leaseUntilWallMillis;
     private long confirmedRound;
+    private long confirmedSendMillis = Long.MIN_VALUE;
 
     Lease(LocalClock clock, long supportMillis) {
         this.clock = clock;
@@ -34,6 +35,10 @@ final class Lease {
         return clock.getNowMillis() - lastSupportMillis > supportMillis;
     }
 
+    boolean isConfirmedAfter(long millis) {
+        return confirmedSendMillis > millis;
+    }
+
     long getConfirmedRound() {
         return confirmedRound;
     }
@@ -42,6 +47,7 @@ final class Lease {
     void renewFrom(HeartbeatReply oldestSupport) {
         long leaseMillis = (long) (supportMillis * LEASE_FRACTION);
         confirmedRound = oldestSupport.getRound();
+        confirmedSendMillis = oldestSupport.getSentAtMillis();
         leaseUntilMillis = oldestSupport.getSentAtMillis() + leaseMillis;
         leaseUntilWallMillis = oldestSupport.getSentAtWallMillis() + leaseMillis;
         lastSupportMillis = clock.getNowMillis();

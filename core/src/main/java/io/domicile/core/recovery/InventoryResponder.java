@@ -46,7 +46,7 @@ final class InventoryResponder {
             RaftGroup group,
             Leader leader,
             long index,
-            long deadlineMillis) {}
+            long arrivalMillis) {}
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -86,8 +86,7 @@ final class InventoryResponder {
             Leader leader = group.getLeader();
             if (partition != null && leader != null && queries.size() < MAX_PENDING_QUERIES) {
                 long lastIndex = group.getLastIndex();
-                queries.add(new PendingQuery(
-                        message, partition, group, leader, lastIndex, clock.getNowMillis() + QUERY_TIMEOUT_MILLIS));
+                queries.add(new PendingQuery(message, partition, group, leader, lastIndex, clock.getNowMillis()));
             }
         }
     }
@@ -97,10 +96,10 @@ final class InventoryResponder {
         PendingQuery query = queries.poll();
         if (query == null
                 || !query.leader().equals(query.group().getLeader())
-                || clock.getNowMillis() > query.deadlineMillis()) {
+                || clock.getNowMillis() > query.arrivalMillis() + QUERY_TIMEOUT_MILLIS) {
             return;
         }
-        if (query.leader().hasLease()
+        if (query.leader().isConfirmedAfter(query.arrivalMillis())
                 && query.partition().getAppliedIndex(query.group()) >= query.index()
                 && hasAllCustomers.test(query.group())) {
             border.sendReply(query.message(), BorderMessage.newBuilder().setInventoryReply(createReply(query)));

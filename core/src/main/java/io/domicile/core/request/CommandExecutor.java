@@ -66,12 +66,17 @@ public final class CommandExecutor {
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
         reads = new ReadExecutor(localShard, store, responses);
-        writes = new WriteExecutor(localShard, settings, counters, health, deduplicator, placements, responses);
+        writes = new WriteExecutor(localShard, settings, counters, health, store, deduplicator, placements, responses);
     }
 
     void prefetchBatch(List<RequestView> batch) {
         homeAdvisor.prefetchStreaks(batch);
         store.prefetchRequests(batch);
+    }
+
+    /** Returns the size of the records that all requests have read. */
+    long getReadByteCount() {
+        return reads.getReadByteCount() + writes.getReadByteCount();
     }
 
     /** Answers a probe for a resident customer. */
@@ -92,25 +97,27 @@ public final class CommandExecutor {
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
     boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
-        return (request.getMaxReadBytes() > 0 && (request.hasTransaction() || request.hasScan()))
+        return request.computeReadLimit() > 0
                 ? executeWithReadLimit(customer, request, responder)
                 : executeCommand(customer, request, responder);
     }
 
     private boolean executeWithReadLimit(OwnedCustomer customer, RequestView request, Responder responder) {
-        // Only the stored result of an earlier attempt, however large, makes the outcome definite.
-        store.setReadLimit(request.getAfterUnknownOutcome() ? 0 : request.getMaxReadBytes());
+        store.setReadLimit(request.computeReadLimit());
         try {
             return executeCommand(customer, request, responder);
         } catch (ReadLimitException _) {
             // A request reads before it proposes or answers, so it has had no effect.
+            if (request.isWrite() && !customer.tryConfirmByQuorum()) {
+                return false;
+            }
             counters.count(Counter.READ_LIMITS_EXCEEDED);
             responses.sendResponse(
                     responder,
                     request.getCallId(),
                     Failures.create(
                             FailureCode.FAILURE_CODE_TOO_LARGE,
-                            "the request would read more than its limit of " + request.getMaxReadBytes() + " bytes"));
+                            "the request would read more than its limit of " + request.computeReadLimit() + " bytes"));
             return true;
         } finally {
             store.setReadLimit(0);
@@ -121,13 +128,18 @@ public final class CommandExecutor {
         Residence residence = customer.getPlacement().getResidence();
         boolean resident = Customers.isResident(customer.getPlacement());
         if (request.refersToMove()) {
-            executeMoveCommand(customer, request.toMessage(), responder);
+            return tryMoveCommand(customer, request.toMessage(), responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {
             return false;
         } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
+            // The denial of a probe also ends the writes and quorum reads that wait for it.
+            if ((request.isWrite() || request.hasProbe()) && !customer.tryConfirmByQuorum()) {
+                return false;
+            }
             answerAbsent(customer, request, responses.bindCall(responder, request.getCallId()));
-        } else if (request.hasRestoreRecords()) {
-            return tryRestore(customer, request.toMessage(), responder);
+        } else if (request.hasRestoreRecords() && store.isCustomerDamaged(customer.getDigest())) {
+            // It waits until every other replica has said whether it can repair the customer.
+            return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
@@ -139,46 +151,30 @@ public final class CommandExecutor {
             return false;
         } else {
             long startNanos = clock.getNowNanos();
-            writes.executeWrite(customer, request, responder);
+            if (!writes.executeWrite(customer, request, responder)) {
+                return false;
+            }
             counters.count(Counter.WRITES_EXECUTED);
             counters.count(Counter.WRITE_EXECUTION_NANOS, clock.getNowNanos() - startNanos);
         }
         return true;
     }
 
-    private void executeMoveCommand(OwnedCustomer customer, Request request, Responder caller) {
+    private boolean tryMoveCommand(OwnedCustomer customer, Request request, Responder caller) {
         Consumer<Response.Builder> responder = responses.bindCall(caller, request.getCallId());
         if (request.hasGetMove()) {
             responder.accept(placements.getMove(customer, request.getGetMove().getAttempt()));
-            return;
+            return true;
         }
         Change.Builder change = customer.createChange();
         Response.Builder response =
                 placements.abortMove(customer, request.getAbortMove().getAttempt(), change);
         if (change.getHeader().hasPlacement()) {
             writes.proposeChange(customer, change, response.build(), caller, request.getCallId());
-        } else {
+        } else if (customer.tryConfirmByQuorum()) {
             responder.accept(response);
-        }
-    }
-
-    /** Returns false until every other replica has said whether it can repair the customer. */
-    private boolean tryRestore(OwnedCustomer customer, Request request, Responder caller) {
-        Consumer<Response.Builder> responder = responses.bindCall(caller, request.getCallId());
-        if (!store.isCustomerDamaged(customer.getDigest())) {
-            responder.accept(Failures.create(
-                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
-                    "the customer's records are not known to be damaged, so they were not replaced"));
-        } else if (!customer.hasLostRecords()) {
-            return false;
-        } else if (!customer.admitsContents()) {
-            responder.accept(Failures.createUnavailable("too few replicas have free disk space"));
         } else {
-            Change.Builder change = customer.createChange();
-            Response response = placements
-                    .restoreRecords(customer, request.getRestoreRecords(), change)
-                    .build();
-            writes.proposeChange(customer, change, response, caller, request.getCallId());
+            return false;
         }
         return true;
     }
@@ -199,19 +195,42 @@ public final class CommandExecutor {
             }
         } else if (request.hasStartMove()) {
             response = deduplicator.findMoveAnswer(customer, view);
-            response = response != null ? response : placements.findDeparture(customer, request);
+            Response.Builder departure = response != null ? null : placements.findDeparture(customer, request);
+            if (departure != null && PlacementCommands.mayFollowDeparture(request)) {
+                answerIfAtDestination(customer, request, departure, responder);
+                return;
+            }
+            response = response != null ? response : departure;
         }
         if (response == null) {
-            response = Failures.describeAbsence(
-                    customer.getAppliedHeader(),
-                    request.getIssuer(),
-                    localShard.getJurisdiction().name());
+            response = describeAbsence(customer, request);
         }
         if (request.hasLocate() && response.getFailure().getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             locator.locate(customer.getDigest(), response.getFailure(), responder);
         } else {
             responder.accept(response);
         }
+    }
+
+    /** Once the customer has moved on, {@code departure} would report a new request as done. */
+    private void answerIfAtDestination(
+            OwnedCustomer customer, Request request, Response.Builder departure, Consumer<Response.Builder> responder) {
+        Response.Builder absence = describeAbsence(customer, request);
+        String destination = request.getStartMove().getDestinationJurisdiction();
+        locator.locate(customer.getDigest(), absence.getFailure(), location -> {
+            if (location.hasFailure()) {
+                responder.accept(location);
+            } else {
+                responder.accept(location.getPlacement().getJurisdiction().equals(destination) ? departure : absence);
+            }
+        });
+    }
+
+    private Response.Builder describeAbsence(OwnedCustomer customer, Request request) {
+        return Failures.describeAbsence(
+                customer.getAppliedHeader(),
+                request.getIssuer(),
+                localShard.getJurisdiction().name());
     }
 
     void setFailingBack(boolean failingBack) {

@@ -21,6 +21,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
 import io.domicile.storage.RecordStore;
@@ -138,6 +139,7 @@ final class Deduplicator {
     /** Returns whether a response uses up the idempotency key. Any other failure leaves the key free. */
     static boolean isStoredUnderKey(RequestView request, @Nullable Failure failure) {
         return !request.getIdempotencyKey().isEmpty()
+                && !isEpochQuery(request)
                 && (failure == null || failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
     }
 
@@ -154,7 +156,13 @@ final class Deduplicator {
             retentionMillis = Math.max(retentionMillis, settings.idempotencyRetentionMillis());
             // The watermark follows a monotonic clock, which may be up to 10% fast.
             retentionMillis += retentionMillis / 10;
-            resultWriter.writeBytes(StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request));
+            resultWriter.writeBytes(
+                    StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, request.getEncodedCommand()));
+            if (request.getCommandCase() == Request.CommandCase.REHOME) {
+                resultWriter.writeBytes(
+                        StoredResult.HOME_JURISDICTION_FIELD_NUMBER,
+                        request.toMessage().getHomeJurisdictionBytes());
+            }
             record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
         } else {
             RequestIdView id = request.getRequestId();
@@ -199,24 +207,60 @@ final class Deduplicator {
         return 0;
     }
 
-    private Response.Builder replayResult(Slice encodedResult, RequestView request) {
+    /** Returns null for an epoch query whose key belongs to another request. */
+    private Response.@Nullable Builder replayResult(Slice encodedResult, RequestView request) {
         try {
             StoredResult result = StoredResult.parseFrom(encodedResult.toByteArray());
+            Response.Builder response = Response.newBuilder().mergeFrom(result.getResponse());
             if (!result.getFingerprint().isEmpty()
-                    && !result.getFingerprint()
-                            .equals(computeFingerprint(request).toByteString())) {
-                return Failures.createMismatch();
+                    && !(hasSameCommand(result, request) && hasSameJurisdiction(result, response, request))) {
+                return isEpochQuery(request) ? null : Failures.createMismatch();
             }
             counters.count(Counter.RESULTS_REPLAYED);
-            return Response.newBuilder().mergeFrom(result.getResponse());
+            return response;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a stored result does not decode", e);
         }
     }
 
-    /** Hashes the command as it arrived. A client writes fields in the order of their numbers, and omits defaults. */
-    private Slice computeFingerprint(RequestView request) {
+    /** An epoch query stands for the same command without an epoch. */
+    private boolean hasSameCommand(StoredResult result, RequestView request) {
         Slice command = request.getEncodedCommand();
+        if (isEpochQuery(request)) {
+            Request query = request.toMessage();
+            command = Slice.copyOf(
+                    query.hasRehome()
+                            ? query.getRehome().toBuilder()
+                                    .clearExpectedEpoch()
+                                    .build()
+                                    .toByteString()
+                            : query.getStartMove().toBuilder()
+                                    .clearExpectedEpoch()
+                                    .build()
+                                    .toByteString());
+        }
+        return result.getFingerprint()
+                .equals(computeFingerprint(request, command).toByteString());
+    }
+
+    /** The command of a re-home has only the index of the region, which every jurisdiction has. */
+    private static boolean hasSameJurisdiction(StoredResult result, Response.Builder response, RequestView request) {
+        if (request.getCommandCase() != Request.CommandCase.REHOME) {
+            return true;
+        }
+        String stored = result.getHomeJurisdiction().isEmpty()
+                ? response.getPlacement().getJurisdiction()
+                : result.getHomeJurisdiction();
+        String requested = request.toMessage().getHomeJurisdiction();
+        return stored.isEmpty() || requested.isEmpty() || stored.equals(requested);
+    }
+
+    private static boolean isEpochQuery(RequestView request) {
+        return !request.hasTransaction() && PlacementCommands.isEpochQuery(request.toMessage());
+    }
+
+    /** Hashes an encoded command. A client writes fields in the order of their numbers, and omits defaults. */
+    private Slice computeFingerprint(RequestView request, Slice command) {
         sha256.update((byte) request.getCommandCase().getNumber());
         sha256.update(command.getArray(), command.getOffset(), command.getLength());
         try {

@@ -80,7 +80,7 @@ public final class HotCustomers {
                 && (request.hasTransaction() || request.hasScan());
     }
 
-    /** Charges a request that has just run, and has sent {@code responseBytes} so far. */
+    /** Charges a request that has just run, and has read or sent {@code responseBytes} so far. */
     void chargeRequest(RequestView request, long responseBytes) {
         long byteCount = request.getEncoded().getLength() + responseBytes;
         if (byteCount >= MIN_EXACT_BYTES) {
@@ -88,6 +88,13 @@ public final class HotCustomers {
         } else if (--requestsUntilSample == 0) {
             requestsUntilSample = SAMPLE_INTERVAL;
             addCost(request, byteCount, SAMPLE_INTERVAL);
+        }
+    }
+
+    /** Charges the bytes that a request has read or sent after it had to wait. */
+    void chargeResumedRequest(RequestView request, long byteCount) {
+        if (byteCount >= MIN_EXACT_BYTES) {
+            addCost(request, byteCount, 1);
         }
     }
 

@@ -12,6 +12,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
@@ -111,6 +112,11 @@ final class PlacementCommands {
 
     /** Replaces all records in one change, and aborts a move that may have copied the damaged ones. */
     Response.Builder restoreRecords(OwnedCustomer customer, RestoreRecords command, Change.Builder change) {
+        if (!customer.hasLostRecords()) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                    "the customer's records are not known to be damaged, so they were not replaced");
+        }
         counters.count(Counter.CUSTOMERS_RESTORED);
         long version = change.getHeader().getVersion() + 1;
         Placement placement = customer.getPlacement().toBuilder()
@@ -132,6 +138,12 @@ final class PlacementCommands {
     }
 
     Response.Builder rehome(OwnedCustomer customer, Request request, Change.Builder change) {
+        String jurisdiction = localShard.getJurisdiction().name();
+        if (!request.getHomeJurisdiction().isEmpty()
+                && !request.getHomeJurisdiction().equals(jurisdiction)) {
+            return Failures.createInvalid(
+                    "the home is not in jurisdiction " + jurisdiction + "; only a move changes the jurisdiction");
+        }
         Rehome command = request.getRehome();
         Placement placement = customer.getPlacement();
         if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
@@ -206,14 +218,38 @@ final class PlacementCommands {
      */
     Response.@Nullable Builder findDeparture(OwnedCustomer customer, Request request) {
         StartMove command = request.getStartMove();
-        boolean isPlainErasure = command.getDestinationJurisdiction().isEmpty() && !command.hasExpectedEpoch();
-        if (!request.getIdempotencyKeyDigest().isEmpty() && !isPlainErasure) {
+        // An erasure is final, and its key has another digest if the request names the customer by digest.
+        boolean isPlainErasure = command.getDestinationJurisdiction().isEmpty()
+                && (!command.hasExpectedEpoch()
+                        || command.getExpectedEpoch() + 1
+                                == customer.getPlacement().getEpoch());
+        if (!request.getIdempotencyKeyDigest().isEmpty() && !isPlainErasure && !isEpochQuery(request)) {
             return null;
         }
         Move move = Moves.find(customer.getPlacement(), customer.getPlacement().getAttempt());
-        return move != null && Moves.isCommitted(move) && isSameMove(move, command)
-                ? describeMove(customer, move)
-                : null;
+        if (move == null || !Moves.isCommitted(move) || !isSameMove(move, command)) {
+            return null;
+        }
+        // The commit has raised the epoch, so a request that names that one or a later one is new.
+        boolean isNew = !Requests.isErase(request)
+                && namesEpoch(request)
+                && Long.compareUnsigned(command.getExpectedEpoch(), move.getEpoch()) >= 0;
+        return isNew ? null : describeMove(customer, move);
+    }
+
+    /** Returns whether nothing in a request that {@link #findDeparture} has answered shows that it precedes that move. */
+    static boolean mayFollowDeparture(Request request) {
+        return !Requests.isErase(request) && !namesEpoch(request) && request.getExpectedPlacementVersion() == 0;
+    }
+
+    /** Returns whether a re-home, a move or an erasure expects {@link Limits#QUERY_EPOCH}. */
+    static boolean isEpochQuery(Request request) {
+        return request.getRehome().getExpectedEpoch() == Limits.QUERY_EPOCH
+                || request.getStartMove().getExpectedEpoch() == Limits.QUERY_EPOCH;
+    }
+
+    private static boolean namesEpoch(Request request) {
+        return request.getStartMove().hasExpectedEpoch() && !isEpochQuery(request);
     }
 
     Response.Builder getMove(OwnedCustomer customer, int attempt) {
@@ -229,8 +265,10 @@ final class PlacementCommands {
     Response.Builder abortMove(OwnedCustomer customer, int attempt, Change.Builder change) {
         Move move = Moves.find(customer.getPlacement(), attempt);
         if (move != null && Moves.isCommitted(move)) {
-            return Failures.create(
+            Response.Builder refusal = Failures.create(
                     FailureCode.FAILURE_CODE_CONDITION_FAILED, "the move has cut over and can no longer be aborted");
+            refusal.getFailureBuilder().setFenced(true);
+            return refusal;
         }
         if (move == null || !Moves.isUndecided(move)) {
             return getMove(customer, attempt);

@@ -60,6 +60,10 @@ final class ReadExecutor {
         return true;
     }
 
+    long getReadByteCount() {
+        return evaluator.getReadByteCount() + scanPage.getReadByteCount();
+    }
+
     void sendPlacement(
             Placement placement, @Nullable NeighborLister neighbors, RequestView request, Responder responder) {
         ProtoWriter response = responses.beginResponse();

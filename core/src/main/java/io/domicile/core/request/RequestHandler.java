@@ -163,9 +163,7 @@ public final class RequestHandler {
             sendRefusal(request, responder, PAST_DEADLINE);
             return;
         }
-        long sentByteCount = responses.getSentByteCount();
         reusableTask.dispatchRequest(request, role, responder);
-        hotCustomers.chargeRequest(request, responses.getSentByteCount() - sentByteCount);
     }
 
     private void queueHotRequest(RequestView request, Role role, Responder responder) {
@@ -266,6 +264,10 @@ public final class RequestHandler {
         private RequestView request = new RequestView();
         private Role role = Role.APP;
         private Responder responder = _ -> {};
+        private boolean hasWaited;
+
+        /** What the request has read or sent before it first waited. */
+        private long workBytes;
 
         void dispatchRequest(RequestView newRequest, Role newRole, Responder newResponder) {
             request = newRequest;
@@ -273,12 +275,15 @@ public final class RequestHandler {
             responder = newResponder;
             resetTask(
                     request.getDigestHigh(), request.getDigestLow(), request.getMinSequence(), request.getQuorumRead());
+            workBytes = 0;
             router.dispatch(this);
+            hotCustomers.chargeRequest(newRequest, workBytes);
         }
 
         @Override
         protected void prepareToWait() {
             reusableTask = new ClientTask();
+            hasWaited = true;
             limitWait(request.getRemainingMillis());
             request = request.copyRequest();
         }
@@ -295,7 +300,18 @@ public final class RequestHandler {
 
         @Override
         protected boolean execute(OwnedCustomer customer) {
-            return executor.execute(customer, request, responder);
+            long sentByteCount = responses.getSentByteCount();
+            long readByteCount = executor.getReadByteCount();
+            boolean isDone = executor.execute(customer, request, responder);
+            long byteCount =
+                    Math.max(responses.getSentByteCount() - sentByteCount, executor.getReadByteCount() - readByteCount);
+            router.chargeTurn(byteCount);
+            if (hasWaited) {
+                hotCustomers.chargeResumedRequest(request, byteCount);
+            } else {
+                workBytes += byteCount;
+            }
+            return isDone;
         }
 
         @Override

@@ -15,6 +15,7 @@ public final class ResponseWriter {
     private final Incarnations incarnations;
     private final ProtoWriter fields = new ProtoWriter();
     private long sentByteCount;
+    private long deferredBytes;
 
     public ResponseWriter(Incarnations incarnations) {
         this.incarnations = incarnations;
@@ -52,7 +53,9 @@ public final class ResponseWriter {
     Completion deferResponse(Responder responder, long callId, Response failure) {
         byte[] encoded = fields.getSlice().toByteArray();
         fields.clear();
+        deferredBytes += encoded.length;
         return committed -> {
+            deferredBytes -= encoded.length;
             if (committed) {
                 beginResponse().writeRawBytes(new Slice().wrap(encoded));
             } else {
@@ -60,6 +63,11 @@ public final class ResponseWriter {
             }
             sendResponse(responder, callId);
         };
+    }
+
+    /** Returns the size of the responses that {@link #deferResponse} retains. */
+    long getDeferredBytes() {
+        return deferredBytes;
     }
 
     long getSentByteCount() {

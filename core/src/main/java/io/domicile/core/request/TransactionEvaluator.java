@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionResult;
+import io.domicile.storage.ReadLimitException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class TransactionEvaluator {
     private int mutationCount;
     private long version;
     private long resultBytes;
+    private long readByteCount;
 
     /**
      * Writes the result as a field of a {@link Response}, or else writes nothing and returns the failure. The caller
@@ -45,6 +47,7 @@ final class TransactionEvaluator {
     Failure evaluate(RequestView request, RecordReader reader, long resultVersion, ProtoWriter response) {
         version = resultVersion;
         resultBytes = 0;
+        long initialReadByteCount = readByteCount;
         int initialLength = response.getLength();
         // The result of a write is usually small, and is stored.
         int resultOffset = request.isWrite()
@@ -53,7 +56,13 @@ final class TransactionEvaluator {
         response.writeVarint(TransactionResult.VERSION_FIELD_NUMBER, version);
         for (int index = 0; index < request.getOperationCount(); index++) {
             OperationView operation = request.getOperation(index);
+            storedRecord.setNeedsValue(operation.needsValue());
             RecordView current = operation.needsRecord() ? findRecord(reader, operation.getKey()) : null;
+            // The store's limit misses the values of this transaction and of pending ones.
+            readByteCount += current == null ? 0 : current.getValue().getLength();
+            if (request.computeReadLimit() > 0 && readByteCount - initialReadByteCount > request.computeReadLimit()) {
+                throw new ReadLimitException();
+            }
             String violation = checkConditions(operation, current);
             if (violation == null) {
                 violation = applyOperation(operation, current, response);
@@ -69,6 +78,11 @@ final class TransactionEvaluator {
             response.endPaddedMessage(resultOffset);
         }
         return null;
+    }
+
+    /** Returns the size of the values that all evaluations have read, also for conditions. */
+    long getReadByteCount() {
+        return readByteCount;
     }
 
     /** Returns the number of mutations of a successful evaluation, at most one per key. */

@@ -17,7 +17,11 @@ final class TrialReads {
         for (int index = 0; index < view.getOperationCount(); index++) {
             OperationView operation = view.getOperation(index);
             if (operation.needsRecord()) {
-                store.readRecord(view.getDigestHigh(), view.getDigestLow(), operation.getKey(), record);
+                store.readRecord(
+                        view.getDigestHigh(),
+                        view.getDigestLow(),
+                        operation.getKey(),
+                        record.setNeedsValue(operation.needsValue()));
             }
         }
         if (view.getCommandCase() == Request.CommandCase.START_MOVE) {

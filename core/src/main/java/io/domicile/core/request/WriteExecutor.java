@@ -20,6 +20,8 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.ReadLimitException;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteExecutor {
     private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
+    /** The limit on the number of pending requests bounds the memory of results up to this size. */
+    private static final int SMALL_RESULT_BYTES = 1 << 10;
+
+    private static final Response NO_RESULT_MEMORY = Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED, "too many writes with large results are in progress")
+            .build();
     private static final Response LOST_PROPOSAL = Failures.create(
                     FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the leader changed before the write was committed")
             .build();
@@ -38,18 +47,21 @@ final class WriteExecutor {
     private final ShardSettings settings;
     private final Counters counters;
     private final ShardHealth health;
+    private final RecordStore store;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final ResponseWriter responses;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final HeaderView header = new HeaderView();
     private final ProtoWriter changeWriter = new ProtoWriter();
+    private boolean isRequestShed;
 
     WriteExecutor(
             LocalShard localShard,
             ShardSettings settings,
             Counters counters,
             ShardHealth health,
+            RecordStore store,
             Deduplicator deduplicator,
             PlacementCommands placements,
             ResponseWriter responses) {
@@ -57,28 +69,38 @@ final class WriteExecutor {
         this.settings = settings;
         this.counters = counters;
         this.health = health;
+        this.store = store;
         this.deduplicator = deduplicator;
         this.placements = placements;
         this.responses = responses;
     }
 
-    void executeWrite(OwnedCustomer customer, RequestView request, Responder responder) {
+    /** Returns false if the request must run again, because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */
+    boolean executeWrite(OwnedCustomer customer, RequestView request, Responder responder) {
         ProtoWriter response = responses.beginResponse();
         try {
-            if (!tryAnswerWithoutEvaluation(customer, request, response, responder)) {
-                header.copyFrom(customer.getNextHeader());
-                if (request.hasTransaction()) {
-                    executeTransaction(customer, request, response, responder);
-                } else {
-                    executePlacementCommand(customer, request, response, responder);
-                }
+            Response.Builder refusal = checkAdmission(customer, request);
+            isRequestShed = false;
+            if (refusal != null) {
+                shedRequest(request, refusal.build(), response, responder);
+            } else if (request.hasTransaction() && !hasResultMemory() && readsLargeValue(request)) {
+                shedRequest(request, NO_RESULT_MEMORY, response, responder);
+            } else {
+                executeAdmittedWrite(customer, request, response, responder);
             }
+            boolean isServed = request.isDataOperation() && !isRequestShed && !customer.needsQuorum();
+            counters.count(Counter.OPERATIONS_SERVED, isServed ? 1 : 0);
+            return !customer.needsQuorum();
         } finally {
             responses.discardResponse();
             changeWriter.clear();
             evaluator.clear();
             deduplicator.clear();
         }
+    }
+
+    long getReadByteCount() {
+        return evaluator.getReadByteCount();
     }
 
     /** Proposes a change of the placement that stores no result, and answers when it is committed. */
@@ -89,30 +111,71 @@ final class WriteExecutor {
         customer.propose(change, responses.deferResponse(responder, callId, LOST_PROPOSAL));
     }
 
-    /** Refuses or replays {@code request}, or returns false if it is admitted and new. */
-    private boolean tryAnswerWithoutEvaluation(
-            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
-        Response.Builder refusal = checkAdmission(customer, request);
-        if (refusal != null) {
-            counters.count(Counter.REQUESTS_SHED);
-            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
-        } else {
-            counters.count(Counter.OPERATIONS_SERVED, request.isDataOperation() ? 1 : 0);
-            refusal = request.hasTransaction() ? null : placements.checkAdmission(customer, request.toMessage());
-            Response.Builder answer = refusal == null ? deduplicator.findAnswer(customer, request) : null;
-            if (answer != null) {
-                repeatAnswer(customer, request, answer.build(), response, responder);
-                return true;
-            }
-            refusal = refusal != null ? refusal : deduplicator.checkDelay(customer, request);
-            if (refusal == null) {
-                return false;
-            }
-            addLeaderState(customer, customer.getPlacement(), response);
-        }
-        response.writeFields(refusal.build());
+    private void shedRequest(RequestView request, Response refusal, ProtoWriter response, Responder responder) {
+        isRequestShed = true;
+        counters.count(Counter.REQUESTS_SHED);
+        counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
+        response.writeFields(refusal);
         responses.sendResponse(responder, request.getCallId());
+    }
+
+    private boolean hasResultMemory() {
+        return responses.getDeferredBytes() < settings.getDeferredResponseBytes();
+    }
+
+    /** Reads no large value, so that refusals do not take the time that the commits need. */
+    private boolean readsLargeValue(RequestView request) {
+        store.setReadLimit(SMALL_RESULT_BYTES);
+        try {
+            TrialReads.readRecords(store, request);
+            return false;
+        } catch (ReadLimitException _) {
+            return true;
+        } finally {
+            store.setReadLimit(request.computeReadLimit());
+        }
+    }
+
+    /** Refuses a write that has had no effect yet, if the shard has no memory to retain {@code response} until a commit. */
+    private boolean tryShedResult(RequestView request, ProtoWriter response, Responder responder) {
+        if (response.getLength() <= SMALL_RESULT_BYTES || hasResultMemory()) {
+            return false;
+        }
+        responses.discardResponse();
+        shedRequest(request, NO_RESULT_MEMORY, response, responder);
         return true;
+    }
+
+    private void executeAdmittedWrite(
+            OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        Response.Builder refusal =
+                request.hasTransaction() ? null : placements.checkAdmission(customer, request.toMessage());
+        Response.Builder answer = refusal == null ? findAnswer(customer, request) : null;
+        if (answer != null) {
+            repeatAnswer(customer, request, answer.build(), response, responder);
+            return;
+        }
+        refusal = refusal != null ? refusal : deduplicator.checkDelay(customer, request);
+        if (refusal != null) {
+            addLeaderState(customer, customer.getPlacement(), response);
+            response.writeFields(refusal.build());
+            responses.sendResponse(responder, request.getCallId());
+            return;
+        }
+        header.copyFrom(customer.getNextHeader());
+        if (request.hasTransaction()) {
+            executeTransaction(customer, request, response, responder);
+        } else {
+            executePlacementCommand(customer, request, response, responder);
+        }
+    }
+
+    /** The read limit does not cover a stored result, since its refusal would deny a write that has taken effect. */
+    private Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
+        store.setReadLimit(request.getLimitsReplay() ? request.computeReadLimit() : 0);
+        Response.Builder answer = deduplicator.findAnswer(customer, request);
+        store.setReadLimit(request.computeReadLimit());
+        return answer;
     }
 
     private void repeatAnswer(
@@ -121,7 +184,9 @@ final class WriteExecutor {
             reportFailure(customer, request, answer.getFailure(), response, responder);
         } else {
             response.writeFields(answer);
-            answerAfterPending(customer, request, response, responder);
+            if (!tryShedResult(request, response, responder)) {
+                answerAfterPending(customer, request, response, responder);
+            }
         }
     }
 
@@ -131,6 +196,9 @@ final class WriteExecutor {
         Failure failure = evaluator.evaluate(request, customer::readLatestRecord, header.getVersion(), response);
         if (failure != null) {
             reportFailure(customer, request, failure, response, responder);
+            return;
+        }
+        if (tryShedResult(request, response, responder)) {
             return;
         }
         encodeHeaderAndResult(customer, request, null, response);
@@ -147,6 +215,7 @@ final class WriteExecutor {
         Response.Builder answer = switch (command.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
             case REHOME -> placements.rehome(customer, command, change);
+            case RESTORE_RECORDS -> placements.restoreRecords(customer, command.getRestoreRecords(), change);
             default -> placements.startMove(customer, command, change);
         };
         if (answer.hasFailure()) {
@@ -168,7 +237,7 @@ final class WriteExecutor {
                     .setIdempotencyKeyDigest(command.getIdempotencyKeyDigest())
                     .setStoredResult(result.getValue());
         }
-        if (!change.getClear()) {
+        if (!change.getClear() || command.hasRestoreRecords()) {
             change.addMutations(result);
         }
         CreationResults.recordSummary(
@@ -187,8 +256,10 @@ final class WriteExecutor {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
             counters.count(Counter.FAILURES_FENCED);
         } else {
-            response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
-            answerAfterPending(customer, request, response, responder);
+            if (customer.tryConfirmByQuorum()) {
+                response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
+                answerAfterPending(customer, request, response, responder);
+            }
             return;
         }
         response.writeMessage(
@@ -252,7 +323,7 @@ final class WriteExecutor {
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */
     private boolean isReplay(OwnedCustomer customer, RequestView request) {
-        Response.Builder answer = deduplicator.findAnswer(customer, request);
+        Response.Builder answer = findAnswer(customer, request);
         return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
     }
 }

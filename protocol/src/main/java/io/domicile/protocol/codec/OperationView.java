@@ -73,6 +73,12 @@ public final class OperationView {
         return !overwrites || hasIfVersion || ifAbsent || ifPresent;
     }
 
+    /** Returns whether the result depends on the value of the existing record. */
+    public boolean needsValue() {
+        return typeNumber == OperationType.OPERATION_TYPE_GET_VALUE
+                || typeNumber == OperationType.OPERATION_TYPE_ADD_VALUE;
+    }
+
     void clear() {
         key.clear();
         value.clear();

@@ -22,12 +22,19 @@ public final class ProtoReader {
     private byte[] array = EMPTY_ARRAY;
     private int position;
     private int limit;
+    private int remainingFieldCount;
 
     public ProtoReader wrap(Slice message) {
         array = message.getArray();
         position = message.getOffset();
         limit = message.getEndOffset();
+        remainingFieldCount = Integer.MAX_VALUE;
         return this;
+    }
+
+    /** Makes the wrapped message malformed if it has more than {@code count} further fields, nested ones included. */
+    void limitFieldCount(int count) {
+        remainingFieldCount = count;
     }
 
     /** Drops the reference to the message's array. */
@@ -47,6 +54,9 @@ public final class ProtoReader {
     }
 
     public int readTag() {
+        if (--remainingFieldCount < 0) {
+            throw new MalformedMessageException("a message has too many fields");
+        }
         int tag = (int) readVarint();
         if (tag >>> 3 == 0) {
             throw new MalformedMessageException("a tag has field number 0");

@@ -4,6 +4,8 @@ import static io.domicile.protocol.codec.ProtoReader.FIXED64;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
@@ -24,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestView {
     /** Bounds the objects that {@link #toMessage} can allocate. A request with more operations is malformed. */
-    public static final int MAX_DECODED_OPERATIONS = 1 << 18;
+    public static final int MAX_DECODED_OPERATIONS = 1 << 14;
+
+    /** Bounds the time that decoding takes on the shard's thread. The largest restore has 40,000 fields. */
+    private static final int MAX_FIELDS = 70_000;
 
     /**
      * Bounds the other fields of a command. Each can become an object of 80 bytes, for every request of a batch and before
@@ -63,6 +68,7 @@ public final class RequestView {
     private long clockReading;
     private long deadlineMillis;
     private int maxReadBytes;
+    private boolean limitsReplay;
     private long remainingMillis = Long.MAX_VALUE;
     private @Nullable Request message;
 
@@ -77,7 +83,7 @@ public final class RequestView {
      */
     public RequestView wrap(Slice request) {
         clear();
-        reader.wrap(encoded.wrap(request));
+        reader.wrap(encoded.wrap(request)).limitFieldCount(MAX_FIELDS);
         while (reader.hasRemaining()) {
             readField(reader.readTag());
         }
@@ -125,6 +131,7 @@ public final class RequestView {
         clockReading = 0;
         deadlineMillis = 0;
         maxReadBytes = 0;
+        limitsReplay = false;
         remainingMillis = Long.MAX_VALUE;
         message = null;
     }
@@ -200,8 +207,17 @@ public final class RequestView {
         return clockReading;
     }
 
+    /** Returns the limit that applies, or 0. None does after an unknown outcome, which only a result makes definite. */
+    public int computeReadLimit() {
+        return maxReadBytes > 0 && !afterUnknownOutcome && (hasTransaction() || hasScan()) ? maxReadBytes : 0;
+    }
+
     public int getMaxReadBytes() {
         return maxReadBytes;
+    }
+
+    public boolean getLimitsReplay() {
+        return limitsReplay;
     }
 
     public long getDeadlineMillis() {
@@ -233,6 +249,14 @@ public final class RequestView {
     /** See {@link Requests#isWrite}. */
     public boolean isWrite() {
         return isWrite;
+    }
+
+    /** Returns whether the request is a write, or a command that takes effect without a request id. */
+    public boolean canChangeState() {
+        return isWrite
+                || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER
+                || commandNumber == Request.RETIRE_DISK_FIELD_NUMBER
+                || commandNumber == Request.FORCE_REBUILD_FIELD_NUMBER;
     }
 
     public boolean hasTransaction() {
@@ -287,7 +311,7 @@ public final class RequestView {
             case (Request.CALL_ID_FIELD_NUMBER << 3) | VARINT -> callId = reader.readVarint();
             case (Request.DIGEST_HIGH_FIELD_NUMBER << 3) | FIXED64 -> digestHigh = reader.readFixed64();
             case (Request.DIGEST_LOW_FIELD_NUMBER << 3) | FIXED64 -> digestLow = reader.readFixed64();
-            case (Request.ISSUER_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> readIssuer();
+            case (Request.ISSUER_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> readString("issuer", issuer);
             case (Request.MIN_SEQUENCE_FIELD_NUMBER << 3) | VARINT -> minSequence = reader.readVarint();
             case (Request.RELAY_FIELD_NUMBER << 3) | VARINT -> relay = reader.readBool();
             case (Request.QUORUM_READ_FIELD_NUMBER << 3) | VARINT -> quorumRead = reader.readBool();
@@ -305,6 +329,9 @@ public final class RequestView {
             case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
             case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
+            case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
+            case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                readString("home jurisdiction", new Slice());
             default -> {
                 int fieldNumber = WireFormat.getTagFieldNumber(tag);
                 if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED && CommandCase.forNumber(fieldNumber) != null) {
@@ -316,9 +343,9 @@ public final class RequestView {
         }
     }
 
-    private void readIssuer() {
-        if (!reader.readBytes(issuer).isValidUtf8()) {
-            throw new MalformedMessageException("the issuer is not valid UTF-8");
+    private void readString(String name, Slice target) {
+        if (!reader.readBytes(target).isValidUtf8()) {
+            throw new MalformedMessageException("the " + name + " is not valid UTF-8");
         }
     }
 
@@ -343,11 +370,28 @@ public final class RequestView {
                 throw new MalformedMessageException(
                         "command " + getCommandCase() + " has more than " + MAX_COMMAND_FIELDS + " fields");
             } else {
-                reader.skipField(tag);
+                skipNestedFields(
+                        Request.getDescriptor().findFieldByNumber(commandNumber).getMessageType(), tag);
             }
         }
         reader.exitMessage(outerLimit);
         encodedCommand.wrap(encoded.getArray(), offset, reader.getPosition() - offset);
+    }
+
+    /** Skips a field of a message of type {@code parent}, and reads the nested tags that {@link #toMessage} would parse. */
+    private void skipNestedFields(Descriptor parent, int tag) {
+        FieldDescriptor field = parent.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+        if (field == null
+                || field.getType() != FieldDescriptor.Type.MESSAGE
+                || WireFormat.getTagWireType(tag) != LENGTH_DELIMITED) {
+            reader.skipField(tag);
+            return;
+        }
+        int outerLimit = reader.enterMessage();
+        while (reader.hasRemaining()) {
+            skipNestedFields(field.getMessageType(), reader.readTag());
+        }
+        reader.exitMessage(outerLimit);
     }
 
     private void readOperation() {

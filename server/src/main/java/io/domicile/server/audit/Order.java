@@ -1,6 +1,7 @@
 package io.domicile.server.audit;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
@@ -28,14 +29,12 @@ public record Order(
         @Nullable List<String> disks,
         @Nullable List<Topology.User> revokedUsers,
         @Nullable String target) {
-    /** No customer has this epoch, so a command that expects it only asks for the current one. */
-    public static final long QUERY_EPOCH = Long.MAX_VALUE;
 
     /** A move request that only asks for the placement version or the epoch cannot take effect. */
     public static boolean isOrder(Request request) {
         return (request.hasStartMove()
                         && request.getExpectedPlacementVersion() != 0
-                        && request.getStartMove().getExpectedEpoch() != QUERY_EPOCH)
+                        && request.getStartMove().getExpectedEpoch() != Limits.QUERY_EPOCH)
                 || request.hasAbortMove()
                 || request.hasRestoreRecords()
                 || request.hasRetireDisk()

@@ -16,11 +16,13 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
 import io.domicile.client.Move;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
 import io.domicile.client.PlacementOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
@@ -76,6 +78,8 @@ final class Gateway implements RequestExecutor {
             NodeMonitor monitor,
             NodeMetrics metrics) {
         this.client = client;
+        // FairExecutor must reserve memory for a large replay too.
+        OperatorCalls.limitReplays(client);
         this.clusterSecret = clusterSecret;
         this.auditLog = auditLog;
         this.monitor = monitor;
@@ -156,7 +160,7 @@ final class Gateway implements RequestExecutor {
         PlacementOptions options = head.getPlacementOptions();
         Function<PlacementOptions, CompletableFuture<Placement>> command =
                 each -> client.rehome(head.getCustomerId(), rehome.home(), rehome.pinned(), each);
-        return (options.expectedEpoch().isEmpty() ? refuseWithCurrentEpoch(command) : command.apply(options))
+        return (options.expectedEpoch().isEmpty() ? refuseWithCurrentEpoch(command, options) : command.apply(options))
                 .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
     }
 
@@ -173,29 +177,28 @@ final class Gateway implements RequestExecutor {
             Function<PlacementOptions, CompletableFuture<Move>> command) {
         PlacementOptions options = head.getPlacementOptions();
         return options.expectedEpoch().isEmpty()
-                ? refuseWithCurrentEpoch(command).thenApply(Gateway::createMoveResponse)
+                ? refuseWithCurrentEpoch(command, options).thenApply(Gateway::createMoveResponse)
                 : runOrder(caller, order, () -> command.apply(options));
     }
 
     /**
      * Answers a command without an epoch, which the network may have delayed past a later one. The command is sent with
      * an epoch that no customer has, so it changes nothing, and the refusal names the current epoch. It succeeds only if
-     * it repeats the move or erasure that took the customer away.
+     * it repeats the move or erasure that took the customer away, or a keyed command that had no epoch either.
      */
     private static <T> CompletableFuture<T> refuseWithCurrentEpoch(
-            Function<PlacementOptions, CompletableFuture<T>> command) {
-        return command.apply(PlacementOptions.DEFAULT.withExpectedEpoch(Order.QUERY_EPOCH))
-                .exceptionally(error -> {
-                    throw switch (error) {
-                        case DomicileException refusal
-                        when refusal.getCode() == ErrorCode.CONDITION_FAILED ->
-                            new EpochRequiredException(refusal.getHintEpoch());
-                        case DomicileException timeout
-                        when timeout.getCode() == ErrorCode.OUTCOME_UNKNOWN ->
-                            new DomicileException(ErrorCode.UNAVAILABLE, "the customer's epoch could not be read");
-                        default -> new CompletionException(error);
-                    };
-                });
+            Function<PlacementOptions, CompletableFuture<T>> command, PlacementOptions options) {
+        return command.apply(options.withExpectedEpoch(Limits.QUERY_EPOCH)).exceptionally(error -> {
+            throw switch (error) {
+                case DomicileException refusal
+                when refusal.getCode() == ErrorCode.CONDITION_FAILED ->
+                    new EpochRequiredException(refusal.getHintEpoch());
+                case DomicileException timeout
+                when timeout.getCode() == ErrorCode.OUTCOME_UNKNOWN ->
+                    new DomicileException(ErrorCode.UNAVAILABLE, "the customer's epoch could not be read");
+                default -> new CompletionException(error);
+            };
+        });
     }
 
     /** The shard sees only this node's certificate, so the caller is recorded here. */

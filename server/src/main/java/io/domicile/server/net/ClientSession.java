@@ -177,7 +177,7 @@ final class ClientSession implements ConnectionListener {
         waitingRequests.markSubmitted(request);
         clientClock.applyDeadline(request, nowMillis);
         startedCallId = Math.max(startedCallId, request.getCallId());
-        Responder responder = request.isWrite() ? writeResponder : readResponder;
+        Responder responder = request.canChangeState() ? writeResponder : readResponder;
         int byteCount = request.getEncoded().getLength();
         if (byteCount <= SMALL_MESSAGE_BYTES) {
             sessions.submitRequest(request, connection.getPeer(), responder);

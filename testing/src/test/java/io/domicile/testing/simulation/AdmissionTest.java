@@ -3,8 +3,11 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import java.util.ArrayList;
@@ -78,6 +81,114 @@ class AdmissionTest {
             assertThat(script.call(EU, write.setMaxReadBytes(2 * VALUE_BYTES).build())
                             .hasTransaction())
                     .isTrue();
+        });
+    }
+
+    @Test
+    void replaysAResultThatExceedsTheReadLimit() {
+        FaultScript.run(script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            Request write = new KeyedRequests(Markers.createContentsMarker(0), () -> 0)
+                    .addKey(script.createPut("key", "new").toBuilder()
+                            .mergeTransaction(script.createGet("large").getTransaction())
+                            .setMaxReadBytes(VALUE_BYTES)
+                            .build());
+            Response first = script.call(EU, write);
+
+            assertThat(first.hasTransaction()).isTrue();
+            assertThat(script.call(EU, write).getTransaction()).isEqualTo(first.getTransaction());
+            assertThat(script.call(EU, write.toBuilder().setLimitsReplay(true).build())
+                            .getFailure()
+                            .getCode())
+                    .as("for the HTTP API, which repeats the request without a limit")
+                    .isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+        });
+    }
+
+    @Test
+    void countsAReadOfTheTransactionsOwnPutTowardTheReadLimit() {
+        FaultScript.run(script -> {
+            Request write = script.createPut("key", "v".repeat(VALUE_BYTES)).toBuilder()
+                    .mergeTransaction(script.createGet("key").getTransaction())
+                    .setMaxReadBytes(VALUE_BYTES - 1)
+                    .build();
+
+            assertThat(script.call(EU, write).getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void refusesWritesWhoseResultsExceedTheMemoryButAcceptsSmallOnes() {
+        ShardSettings settings = ShardSettings.fitToMemory(128 << 20, 128 << 20);
+        FaultScript.run(settings, script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            RequestId.Builder id = RequestId.newBuilder()
+                    .setCreatedAtMillis(script.getNode(EU, 0).machine.clock.getWallMillis() + 1_000);
+            Request write = script.createPut("other", "new").toBuilder()
+                    .mergeTransaction(script.createGet("large").getTransaction())
+                    .setRequestId(id)
+                    .build();
+            script.cutLinks((from, _) -> from == script.getNode(EU, 0).machine);
+
+            // Each repeated attempt retains a copy of the result until the commit, but adds nothing to the log.
+            List<Response> responses = sendBatch(script, Collections.nCopies(200, write), Long.MAX_VALUE);
+            script.runForMillis(50);
+            List<Response> small = sendBatch(
+                    script,
+                    List.of(script.createPut("small", "new").toBuilder()
+                            .setRequestId(id.setCreatedAtMillis(id.getCreatedAtMillis() + 1))
+                            .build()),
+                    Long.MAX_VALUE);
+            script.runForMillis(20);
+
+            assertThat(responses)
+                    .hasSizeBetween(100, 150)
+                    .allMatch(response -> response.getFailure().getCode() == FailureCode.FAILURE_CODE_OVERLOADED);
+            assertThat(small).isEmpty();
+            script.healLinks();
+            script.waitUntil(() -> responses.size() == 200);
+            script.waitUntilSettled();
+            assertThat(script.await(script.askNode(script.getNode(EU, 0), write))
+                            .hasTransaction())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void quorumReadsRunInStepsAndMakeTheirCustomerHot() {
+        FaultScript.run(script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            Request read =
+                    script.createGet("large").toBuilder().setQuorumRead(true).build();
+            SimulatedShard shard = script.getNode(EU, 0).findShard(0);
+            List<Long> responseMillis = new ArrayList<>();
+
+            shard.execute(() -> shard.receiveRequests(Collections.nCopies(600, read), _ -> {}, response -> {
+                if (response.hasTransaction()) {
+                    responseMillis.add(script.getNowMillis());
+                }
+            }));
+            script.waitUntil(() -> responseMillis.size() == 600);
+            sendBatch(script, List.of(read), Long.MAX_VALUE);
+
+            assertThat(responseMillis.getLast()).isGreaterThan(responseMillis.getFirst());
+            assertThat(script.sumCounters(EU, "hot_customer_requests_queued")).isPositive();
+        });
+    }
+
+    @Test
+    void conditionsOnLargeValuesMakeTheirCustomerHot() {
+        FaultScript.run(script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            Request check = script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_CHECK, "large")
+                    .setIfPresent(true));
+
+            List<Response> responses = sendBatch(script, Collections.nCopies(100, check), Long.MAX_VALUE);
+            script.runForMillis(50);
+
+            assertThat(responses).hasSize(100).allMatch(Response::hasTransaction);
+            assertThat(script.sumCounters(EU, "hot_customer_requests_queued")).isPositive();
         });
     }
 

@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
@@ -21,6 +22,8 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -128,17 +131,12 @@ class DamageRepairTest {
     @Test
     void restoresCustomerOnlyIfItIsDamagedEverywhere() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
-            Request restore = script.customer
-                    .createRequest()
-                    .setRestoreRecords(RestoreRecords.newBuilder()
-                            .setCustomerId(script.customer.id())
-                            .addOperations(script.createPut("large", "exported")
-                                    .getTransaction()
-                                    .getOperations(0)))
-                    .build();
             SimulatedNode leader = script.getNode(EU, 0);
+            Supplier<Request> restore = () -> createRestore(script)
+                    .setRequestId(RequestId.newBuilder().setCreatedAtMillis(leader.machine.clock.getWallMillis()))
+                    .build();
             storeValue(script);
-            assertThat(script.await(script.askNode(leader, restore))
+            assertThat(script.await(script.askNode(leader, restore.get()))
                             .getFailure()
                             .getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
@@ -152,7 +150,7 @@ class DamageRepairTest {
                     .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
             assertThat(script.getNowMillis() - startMillis).isLessThan(1_500);
 
-            assertThat(script.await(script.askNode(leader, restore)).hasPlacement())
+            assertThat(script.await(script.askNode(leader, restore.get())).hasPlacement())
                     .isTrue();
 
             script.runForMillis(3_000);
@@ -173,6 +171,29 @@ class DamageRepairTest {
                             .getVersion())
                     .isGreaterThan(oldVersion);
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void restoreWhoseResponseIsLostReportsSuccess() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            assertThat(script.call(EU, script.createGet("large")).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+            SimulatedClient client = script.cluster.listClients(EU).getFirst();
+            CompletableFuture<Response> response = new CompletableFuture<>();
+
+            script.cutLinks((_, to) -> to == client.machine);
+            client.submit(createRestore(script).build(), null, response::complete);
+            script.waitUntil(
+                    () -> !script.getNode(EU, 0).findShard(0).store.isCustomerDamaged(script.customer.digest()));
+            script.getNode(EU, 0).holdDown(true);
+            script.runForMillis(1_600);
+            script.healLinks();
+
+            assertThat(script.await(response)).matches(Response::hasPlacement);
+            assertThat(readReplica(script, script.getNode(EU, 1), "large")).isEqualTo("exported");
         });
     }
 
@@ -252,6 +273,16 @@ class DamageRepairTest {
         damaged.getDevice().corruptRecords(script.customer);
         damaged.release();
         lagging.release();
+    }
+
+    private static Request.Builder createRestore(FaultScript script) {
+        return script.customer
+                .createRequest()
+                .setRestoreRecords(RestoreRecords.newBuilder()
+                        .setCustomerId(script.customer.id())
+                        .addOperations(script.createPut("large", "exported")
+                                .getTransaction()
+                                .getOperations(0)));
     }
 
     private static void storeValue(FaultScript script) {

@@ -122,6 +122,21 @@ class RetryTest {
     }
 
     @Test
+    void formerJurisdictionReturnsItsMoveOnlyToARepeat() {
+        FaultScript.run(script -> {
+            Request move = createMove(script, "us");
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(EU, move).getMove().getState()).isEqualTo(MoveState.MOVE_STATE_DONE);
+
+            script.waitForMove(script.startMove(US, BR), MoveState.MOVE_STATE_DONE);
+            assertFailure(script.call(EU, addExpectedEpoch(move, 3)), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            assertFailure(script.call(EU, move), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            assertThat(script.call(EU, addExpectedEpoch(move, 1)).getMove().getState())
+                    .isEqualTo(MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
     void repeatedErasureReturnsTheFirstResult() {
         FaultScript.run(script -> {
             Request erasure = keys.addKey(createMove(script, ""));
@@ -130,6 +145,22 @@ class RetryTest {
 
             assertThat(first.getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
             assertThat(script.call(EU, erasure).getMove()).isEqualTo(first);
+        });
+    }
+
+    /** The digest of a key differs between a request that names the customer by id and one that names it by digest. */
+    @Test
+    void erasureThatIsRepeatedWithAnotherKeyDigestIsNotDenied() {
+        FaultScript.run(script -> {
+            Request erasure = keys.addKey(addExpectedEpoch(createMove(script, ""), 1));
+            MoveStatus first = script.call(EU, erasure).getMove();
+            Request repeat = erasure.toBuilder()
+                    .setIdempotencyKeyDigest(keys.addKey(erasure).getIdempotencyKeyDigest())
+                    .build();
+
+            assertThat(script.call(EU, repeat).getMove().getMoveId())
+                    .isNotEmpty()
+                    .isEqualTo(first.getMoveId());
         });
     }
 

@@ -32,7 +32,12 @@ final class TrafficMeter {
 
     private final Set<WitnessPair> pairsAwaitingReply = new HashSet<>();
     private final Map<Kind, Map<Machine, Usage>> usages = new EnumMap<>(Kind.class);
+    private final Set<Machine> inventorySenders = new HashSet<>();
     private boolean started;
+
+    boolean hasSentInventory(Machine machine) {
+        return inventorySenders.contains(machine);
+    }
 
     void start() {
         started = true;
@@ -52,6 +57,9 @@ final class TrafficMeter {
      */
     void recordBorderFrame(Machine from, Machine to, ByteString frame) {
         BorderMessage message = Slice.copyOf(frame).parseMessage(BorderMessage.parser());
+        if (message.hasInventoryReply()) {
+            inventorySenders.add(from);
+        }
         if (message.hasDiskReport()) {
             pairsAwaitingReply.add(new WitnessPair(from, to));
             recordMessage(Kind.BORDER_FRAMES, /* from= */ to, /* to= */ from);
