@@ -38,6 +38,9 @@ public record ShardSettings(
 
     private static final int HEAP_BYTES_PER_RETAINED_BYTE = 4;
 
+    /** A small heap needs the rest for unsaved changes, frames and the collector. */
+    private static final int SMALL_HEAP_BYTES_PER_RETAINED_BYTE = 12;
+
     private static final int MIN_MOVE_WINDOW_CHUNKS = 16;
 
     /** By default 32 MiB, which allows 200 MB/s at a round trip of 160 ms. */
@@ -56,7 +59,7 @@ public record ShardSettings(
 
     /** Returns the size of the responses that await a commit, from which writes with a large result are refused. */
     public long getDeferredResponseBytes() {
-        return Math.max(checkpointBytes, MIN_CHECKPOINT_BYTES) / 2;
+        return Math.max(checkpointBytes, MIN_CHECKPOINT_BYTES) / 4;
     }
 
     /** Returns the part of the retained log that is kept even if it is too short for the follower furthest behind. */
@@ -71,7 +74,12 @@ public record ShardSettings(
                         Math.min(memoryBytes, heapBytes) / MEMORY_BYTES_PER_CHECKPOINT_BYTE,
                         MIN_CHECKPOINT_BYTES,
                         DEFAULT.checkpointBytes),
-                Math.max(DEFAULT.retainedLogBytes, (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE));
+                Math.max(
+                        Math.clamp(
+                                heapBytes / SMALL_HEAP_BYTES_PER_RETAINED_BYTE,
+                                MIN_CHECKPOINT_BYTES,
+                                DEFAULT.retainedLogBytes),
+                        (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE));
     }
 
     public ShardSettings withBufferBytes(long newCheckpointBytes, long newRetainedLogBytes) {

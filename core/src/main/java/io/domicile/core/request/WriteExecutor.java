@@ -7,6 +7,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -33,6 +34,9 @@ final class WriteExecutor {
 
     /** The limit on the number of pending requests bounds the memory of results up to this size. */
     private static final int SMALL_RESULT_BYTES = 1 << 10;
+
+    /** Results up to this size have memory of their own, so that large ones cannot displace them. */
+    private static final int ORDINARY_RESULT_BYTES = 64 << 10;
 
     private static final Response NO_RESULT_MEMORY = Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many writes with large results are in progress")
@@ -83,7 +87,9 @@ final class WriteExecutor {
             isRequestShed = false;
             if (refusal != null) {
                 shedRequest(request, refusal.build(), response, responder);
-            } else if (request.hasTransaction() && !hasResultMemory() && readsLargeValue(request)) {
+            } else if (request.hasTransaction()
+                    && getMaxResultBytes() < Integer.MAX_VALUE
+                    && readsLargeValue(request)) {
                 shedRequest(request, NO_RESULT_MEMORY, response, responder);
             } else {
                 executeAdmittedWrite(customer, request, response, responder);
@@ -119,13 +125,20 @@ final class WriteExecutor {
         responses.sendResponse(responder, request.getCallId());
     }
 
-    private boolean hasResultMemory() {
-        return responses.getDeferredBytes() < settings.getDeferredResponseBytes();
+    /** Returns the size of the largest result that the shard can retain now. */
+    private int getMaxResultBytes() {
+        long excessBytes = responses.getDeferredBytes() - settings.getDeferredResponseBytes();
+        if (excessBytes < 0) {
+            return Integer.MAX_VALUE;
+        }
+        return excessBytes < Limits.MAX_TRANSACTION_BYTES + settings.getDeferredResponseBytes()
+                ? ORDINARY_RESULT_BYTES
+                : SMALL_RESULT_BYTES;
     }
 
     /** Reads no large value, so that refusals do not take the time that the commits need. */
     private boolean readsLargeValue(RequestView request) {
-        store.setReadLimit(SMALL_RESULT_BYTES);
+        store.setReadLimit(getMaxResultBytes());
         try {
             TrialReads.readRecords(store, request);
             return false;
@@ -138,7 +151,7 @@ final class WriteExecutor {
 
     /** Refuses a write that has had no effect yet, if the shard has no memory to retain {@code response} until a commit. */
     private boolean tryShedResult(RequestView request, ProtoWriter response, Responder responder) {
-        if (response.getLength() <= SMALL_RESULT_BYTES || hasResultMemory()) {
+        if (response.getLength() <= getMaxResultBytes()) {
             return false;
         }
         responses.discardResponse();

@@ -143,7 +143,7 @@ class AdmissionTest {
             script.runForMillis(20);
 
             assertThat(responses)
-                    .hasSizeBetween(100, 150)
+                    .hasSize(200 - (int) Math.ceilDiv(settings.getDeferredResponseBytes(), VALUE_BYTES))
                     .allMatch(response -> response.getFailure().getCode() == FailureCode.FAILURE_CODE_OVERLOADED);
             assertThat(small).isEmpty();
             script.healLinks();
