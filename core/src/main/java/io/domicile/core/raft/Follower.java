@@ -11,6 +11,8 @@ import java.util.Objects;
 
 /** Accepts a leader's entries and claims. */
 final class Follower {
+    private static final int RETAINED_BYTES_PER_HELD_BYTE = 8;
+
     private final GroupIdentity identity;
     private final RaftSettings settings;
     private final PersistentState state;
@@ -156,7 +158,8 @@ final class Follower {
         }
         boolean isBacklog = append.getCommitIndex() - log.getCommitIndex() > settings.backlogEntryCount();
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
-                && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity());
+                && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity())
+                && !isBlockedByMerge();
         while (entries.hasNext()) {
             LogEntry entry = entries.next();
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
@@ -209,6 +212,16 @@ final class Follower {
         caughtUp = false;
         state.setSyncDelayMillis(0);
         support.forgetLeader();
+    }
+
+    /**
+     * Returns whether too many committed entries wait for a merge, for which no other limit counts them. A merge needs no
+     * entry of any log, so the refusal of further ones ends with it.
+     */
+    private boolean isBlockedByMerge() {
+        return stateMachine.isMerging()
+                && log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex())
+                        > settings.retainedLogBytes() / RETAINED_BYTES_PER_HELD_BYTE;
     }
 
     private void followLeader(Replica from, long term) {

@@ -51,6 +51,33 @@ class CatchUpStreamTest {
         });
     }
 
+    @Test
+    void rehomeDuringTheCopyHoldsBoundedChanges() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode replica = script.getNode(EU, 2);
+            replica.holdDown(false);
+            for (int index = 0; index < 4 * CHUNK_COUNT; index++) {
+                script.write(EU, "document/" + index, VALUE);
+            }
+            script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
+                    60_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
+            replica.release();
+            script.waitUntil(() -> script.sumCounters(EU, "copies_continued") > 0);
+
+            script.call(EU, script.createRehome(1));
+            for (int index = 0; index < 100; index++) {
+                script.write(EU, "key", VALUE + index);
+            }
+
+            assertThat(script.getCounter(replica, "customers_copied")).isZero();
+            assertThat(script.getCounter(replica, "entries_held") * CHUNK_BYTES)
+                    .isBetween(1L, 2 * SETTINGS.retainedLogBytes());
+            script.waitUntilSettled();
+            script.runForMillis(1_000);
+            assertThat(readValue(script, replica, "key")).isEqualTo(VALUE + 99);
+        });
+    }
+
     private static SimulatedNode startRebuild(FaultScript script) {
         for (int index = 0; index < CHUNK_COUNT; index++) {
             script.write(EU, "document/" + index, VALUE);
