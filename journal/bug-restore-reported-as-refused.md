@@ -28,4 +28,4 @@ fenced. And a node that had no memory for the response to one of those three rep
 
 ## Cost
 
-In the client protocol, a restore needs a request id.
+A client of version 0.2.0 sends no request id. Its restore is still accepted, and its retry ends as `outcome_unknown`.

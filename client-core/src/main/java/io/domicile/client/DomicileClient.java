@@ -260,7 +260,7 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Starts moving a customer to a region of another jurisdiction. Needs role admin. Repeating the call returns the
-     * same move, until that is aborted or the customer has returned.
+     * same move, until that is aborted or the customer has left its destination.
      */
     public CompletableFuture<Move> startMove(String customerId, String home) {
         return startMove(customerId, home, PlacementOptions.DEFAULT);

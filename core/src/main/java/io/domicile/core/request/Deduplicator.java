@@ -69,6 +69,9 @@ final class Deduplicator {
 
     /** Returns the answer that an earlier request has determined, or null if {@code request} is new. */
     Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
+        if (request.isRestoreWithoutId()) {
+            return null;
+        }
         HeaderView header = customer.getNextHeader();
         RequestIdView id = request.getRequestId();
         long createdAtMillis = id.getCreatedAtMillis();
@@ -124,7 +127,8 @@ final class Deduplicator {
      */
     Response.@Nullable Builder checkDelay(OwnedCustomer customer, RequestView request) {
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
+        if (request.isRestoreWithoutId()
+                || steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
                 || (createdAtMillis > customer.getNextHeader().getLatestRequestMillis()
                         && Math.abs(clock.getWallMillis() - createdAtMillis) <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
             return null;

@@ -263,6 +263,14 @@ final class WriteExecutor {
 
     private void reportFailure(
             OwnedCustomer customer, RequestView request, Failure failure, ProtoWriter response, Responder responder) {
+        if (request.isRestoreWithoutId() && request.getAfterUnknownOutcome()) {
+            response.writeFields(Failures.create(
+                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                            "the customer is intact, and an earlier attempt may have restored it")
+                    .build());
+            responses.sendResponse(responder, request.getCallId());
+            return;
+        }
         if (Deduplicator.isStoredUnderKey(request, failure)) {
             counters.count(Counter.FAILED_CONDITIONS_STORED);
         } else if (request.getAfterUnknownOutcome()) {

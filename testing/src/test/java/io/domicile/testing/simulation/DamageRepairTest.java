@@ -14,7 +14,6 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
@@ -23,7 +22,6 @@ import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -132,11 +130,9 @@ class DamageRepairTest {
     void restoresCustomerOnlyIfItIsDamagedEverywhere() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode leader = script.getNode(EU, 0);
-            Supplier<Request> restore = () -> createRestore(script)
-                    .setRequestId(RequestId.newBuilder().setCreatedAtMillis(leader.machine.clock.getWallMillis()))
-                    .build();
+            Request restore = createRestore(script).build();
             storeValue(script);
-            assertThat(script.await(script.askNode(leader, restore.get()))
+            assertThat(script.await(script.askNode(leader, restore))
                             .getFailure()
                             .getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
@@ -150,8 +146,16 @@ class DamageRepairTest {
                     .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
             assertThat(script.getNowMillis() - startMillis).isLessThan(1_500);
 
-            assertThat(script.await(script.askNode(leader, restore.get())).hasPlacement())
+            assertThat(script.await(script.askNode(leader, restore)).hasPlacement())
                     .isTrue();
+            // Like that of a client of version 0.2.0, the request has no id.
+            Request retry = restore.toBuilder().setAfterUnknownOutcome(true).build();
+            assertThat(script.await(script.askNode(leader, retry)).getFailure().getDetail())
+                    .contains("may have restored");
+            assertThat(script.await(script.askNode(leader, restore))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
 
             script.runForMillis(3_000);
             for (SimulatedNode node : script.cluster.listNodes(EU)) {
