@@ -51,6 +51,29 @@ final class Addresses {
                         .equals(replaceNodes(second, clearAddress).regions());
     }
 
+    /** Returns one error for each node whose address in {@code configured} differs from that in {@code current}. */
+    static List<String> describeConflicts(Topology configured, Topology current) {
+        List<String> errors = new ArrayList<>();
+        for (Topology.Node node : current.listNodes()) {
+            String address = formatAddress(node);
+            String configuredAddress = configured
+                    .findNode(node.name())
+                    .map(Addresses::formatAddress)
+                    .orElse(address);
+            if (node.state() != Topology.NodeState.REMOVED && !configuredAddress.equals(address)) {
+                errors.add("topology_file has node " + node.name() + " at " + configuredAddress + ", but version "
+                        + current.locateNode(node.id()).jurisdiction().version() + " of the map has it at " + address
+                        + ", which nodes and clients dial. Editing topology_file does not change the map: restore the"
+                        + " file and the address, and then replace the node with 'domicile node add' and 'node drain'");
+            }
+        }
+        return errors;
+    }
+
+    private static String formatAddress(Topology.Node node) {
+        return node.host() + " (ports " + node.port() + ", " + node.httpPort() + ", " + node.borderPort() + ")";
+    }
+
     private static Topology.Jurisdiction replaceNodes(Topology.Jurisdiction map, UnaryOperator<Topology.Node> replace) {
         List<Topology.Region> regions = map.regions().stream()
                 .map(region ->

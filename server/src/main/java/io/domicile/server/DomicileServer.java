@@ -277,6 +277,7 @@ public final class DomicileServer implements AutoCloseable {
         metrics.setMapVersions(holder.getTopology());
 
         PortLimits limits = PortLimits.createForProcess("port");
+        limits.startShedding(handshakeLoops);
         bindShardPort(
                 "port",
                 setup.node.port(),

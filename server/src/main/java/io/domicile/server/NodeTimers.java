@@ -10,6 +10,7 @@ import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.FileDescriptors;
 import java.io.File;
 import java.time.Instant;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class NodeTimers implements AutoCloseable {
     private static final long CHECK_INTERVAL_MILLIS = 1_000;
     private static final long RETIREMENT_INTERVAL_MILLIS = 10_000;
+    private static final long DESCRIPTOR_CHECK_INTERVAL_MILLIS = 30_000;
     private static final Logger LOG = LoggerFactory.getLogger(NodeTimers.class);
 
     private final NodeSetup setup;
@@ -47,6 +49,8 @@ final class NodeTimers implements AutoCloseable {
         executor.scheduleWithFixedDelay(
                 () -> metrics.setNodeCosts(meter.measureCosts()), 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                NodeTimers::checkFileDescriptors, 0, DESCRIPTOR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 dataDirectory::renewTrustMarker, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -69,6 +73,15 @@ final class NodeTimers implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    private static void checkFileDescriptors() {
+        if (FileDescriptors.getShortageCount() > 0) {
+            LOG.warn(
+                    "The node is near its limit of {} open files, so it closes connections and will stop writing as with"
+                            + " a full disk; raise 'ulimit -n' or LimitNOFILE, and restart it",
+                    FileDescriptors.getLimit());
+        }
     }
 
     private void checkDiskSpace() {

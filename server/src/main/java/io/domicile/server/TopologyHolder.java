@@ -44,6 +44,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     record StoredTopology(int formatVersion, long checksum, Topology topology) {}
 
     private final Path file;
+    private final Topology configured;
     private final int nodeId;
     private final List<Consumer<Topology>> preparers = new CopyOnWriteArrayList<>();
     private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
@@ -64,11 +65,13 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     /** Merges {@code configured} with the topology that is stored in the locked {@code dataDirectory}. */
     TopologyHolder(Path dataDirectory, Topology configured, int nodeId) throws IOException {
         this.file = dataDirectory.resolve(FILE_NAME);
+        this.configured = configured;
         this.nodeId = nodeId;
         Optional<Topology> stored = readStoredTopology(dataDirectory);
         current = mergeAtStart(configured, stored.orElse(configured));
         requireNotRemoved(current, nodeId);
         newest = current;
+        Addresses.describeConflicts(configured, current).forEach(LOG::error);
         if (!stored.equals(Optional.of(current))) {
             try {
                 writeFile(current);
@@ -215,6 +218,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                 map.version(),
                 map.name(),
                 map.revokedUsers().size());
+        Addresses.describeConflicts(configured, merged).forEach(LOG::error);
         preparers.forEach(preparer -> preparer.accept(merged));
         current = merged;
         listeners.forEach(listener -> listener.accept(merged));

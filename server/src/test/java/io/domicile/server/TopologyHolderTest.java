@@ -3,6 +3,10 @@ package io.domicile.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
@@ -16,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 class TopologyHolderTest {
     private static Topology initial;
@@ -28,6 +33,28 @@ class TopologyHolderTest {
     static void createTopology(@TempDir Path files) throws IOException {
         initial = new TestCluster(files).getTopology();
         grownMap = TestCluster.putNode(initial, new Topology.Node(9, "eu-1-1", "127.0.0.1", 0, 0, 0));
+    }
+
+    @Test
+    void logsAnEditedAddressThatANewerMapOverrides() throws IOException {
+        Topology readdressed =
+                Addresses.applyOverrides(initial, Map.of("eu-2-0", new AddressOverride("localhost", 7, 8, 9)));
+        Logger logger = (Logger) LoggerFactory.getLogger(TopologyHolder.class);
+        ListAppender<ILoggingEvent> events = new ListAppender<>();
+        events.start();
+        logger.addAppender(events);
+        try (TopologyHolder holder = openHolder(readdressed)) {
+            holder.installMap(grownMap).join();
+            openHolder(readdressed).close();
+        } finally {
+            logger.detachAppender(events);
+        }
+
+        assertThat(events.list)
+                .filteredOn(event -> event.getLevel() == Level.ERROR)
+                .map(ILoggingEvent::getFormattedMessage)
+                .hasSize(2)
+                .allSatisfy(message -> assertThat(message).contains("eu-2-0 at localhost", "has it at 127.0.0.1"));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -185,7 +186,13 @@ public final class AuditLog implements AutoCloseable {
             createDirectory();
         }
         try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            // Several nodes may share the directory. Closing the channel releases the lock after a failure.
+            FileLock lock = channel.lock();
             long size = channel.size();
+            if (size == 0) {
+                // Before the first line, because another node that finds a line relies on the file's entry.
+                syncDirectory(directory);
+            }
             ByteBuffer lastByte = ByteBuffer.allocate(1);
             ByteBuffer output = ByteBuffer.allocate(text.length + 1);
             if (size > 0 && channel.read(lastByte, size - 1) == 1 && lastByte.get(0) != '\n') {
@@ -196,12 +203,10 @@ public final class AuditLog implements AutoCloseable {
             while (output.hasRemaining()) {
                 channel.write(output, size + output.position());
             }
+            lock.release();
             nextSyncNanos = System.nanoTime() + MIN_SYNC_INTERVAL_NANOS;
             // Results need the sync too: 'region recover' repeats an erasure only if its result is 'accepted'.
             channel.force(false);
-            if (size == 0) {
-                syncDirectory(directory);
-            }
         }
     }
 

@@ -76,6 +76,7 @@ public final class HttpApi {
 
     /** Listens on {@code address} until {@code group} shuts down. */
     public ChannelFuture bind(EventLoopGroup group, InetSocketAddress address) {
+        limits.startShedding(group);
         return bindListener(group, address, this::acceptChannel);
     }
 
@@ -128,7 +129,8 @@ public final class HttpApi {
 
     private void acceptChannel(Channel channel) {
         connections.add(channel);
-        channel.pipeline().addLast(tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
+        channel.pipeline()
+                .addLast(new InputGate(true), tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
 
         limits.handshakes().addAnonymousChannel(channel);
     }

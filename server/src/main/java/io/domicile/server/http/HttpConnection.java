@@ -102,6 +102,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Appends the HTTP codec and this handler to {@code pipeline}. */
     void addToPipeline(ChannelPipeline pipeline) {
+        if (pipeline.get(InputGate.class) == null) {
+            pipeline.addLast(new InputGate(false));
+        }
         pipeline.addLast(
                 decoder,
                 new HttpResponseEncoder(),
@@ -216,6 +219,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             receiving = null;
             isExecuting = true;
+            context.pipeline().get(InputGate.class).pauseInput();
             account.setEvictable(false);
             executeRequest(exchange).whenComplete((result, error) -> {
                 FullHttpResponse response =
@@ -267,11 +271,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             isExecuting = false;
             account.tryResize(0);
             if (write.isSuccess() && !closing && exchange.keepAlive && !isDraining) {
-                decoder.resumeDecoding(context.pipeline().context(decoder));
+                readNextRequest(context.pipeline());
             } else {
                 context.close();
             }
         });
+    }
+
+    private void readNextRequest(ChannelPipeline pipeline) {
+        InputGate gate = pipeline.get(InputGate.class);
+        decoder.resumeDecoding(pipeline.context(decoder));
+        if (!isExecuting) {
+            gate.resumeInput(pipeline.context(gate));
+        }
+        pipeline.channel().config().setAutoRead(!isExecuting || !(decoder.hasHeldInput() || gate.hasHeldInput()));
     }
 
     /**

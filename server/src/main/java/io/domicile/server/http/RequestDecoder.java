@@ -61,14 +61,17 @@ final class RequestDecoder extends HttpRequestDecoder {
     void resumeDecoding(ChannelHandlerContext context) {
         isPaused = false;
         try {
-            if (actualReadableBytes() > 0) {
+            if (hasHeldInput()) {
                 channelRead(context, Unpooled.EMPTY_BUFFER);
                 context.fireChannelReadComplete();
             }
-            context.channel().config().setAutoRead(!isPaused || actualReadableBytes() == 0);
         } catch (Exception e) {
             context.fireExceptionCaught(e);
         }
+    }
+
+    boolean hasHeldInput() {
+        return actualReadableBytes() > 0;
     }
 
     /** Reads and drops all further input of {@code channel}. */

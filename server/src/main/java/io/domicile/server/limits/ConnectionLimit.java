@@ -54,16 +54,14 @@ public final class ConnectionLimit {
         Entry entry = new Entry(channel, owner);
         entriesByChannel.put(channel, entry);
         entriesByOwner.computeIfAbsent(owner, _ -> new HashSet<>()).add(entry);
-        if (entriesByChannel.size() > maxCount) {
-            Entry victim = Collections.min(
-                    Collections.max(entriesByOwner.values(), Comparator.comparingInt(Set::size)),
-                    (first, second) -> Long.signum(first.lastUseNanos - second.lastUseNanos));
-            warning.logWarning("Closing a connection of {}: the limit is {} {}", victim.owner, maxCount, description);
-            removeChannel(victim.channel);
-            evictChannel(victim.channel);
-        }
+        evictConnections(maxCount);
         channel.closeFuture().addListener(closed -> removeChannel(channel));
         return entry;
+    }
+
+    /** Closes {@code count} connections, but keeps a quarter of the limit. */
+    public synchronized void shedConnections(long count) {
+        evictConnections(Math.max(Math.ceilDiv(maxCount, 4), entriesByChannel.size() - count));
     }
 
     public synchronized void removeChannel(Channel channel) {
@@ -79,5 +77,16 @@ public final class ConnectionLimit {
     /** Resets {@code channel} in a later task of its event loop, which frees its buffers. Any thread may call it. */
     public static void evictChannel(Channel channel) {
         channel.eventLoop().execute(() -> Connection.resetChannel(channel));
+    }
+
+    private void evictConnections(long keptCount) {
+        while (entriesByChannel.size() > keptCount) {
+            Entry victim = Collections.min(
+                    Collections.max(entriesByOwner.values(), Comparator.comparingInt(Set::size)),
+                    (first, second) -> Long.signum(first.lastUseNanos - second.lastUseNanos));
+            warning.logWarning("Closing a connection of {}: the limit is {} {}", victim.owner, keptCount, description);
+            removeChannel(victim.channel);
+            evictChannel(victim.channel);
+        }
     }
 }

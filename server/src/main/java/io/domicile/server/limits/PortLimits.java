@@ -1,11 +1,12 @@
 package io.domicile.server.limits;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.domicile.storage.disk.FileDescriptors;
 import io.domicile.transport.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.internal.PlatformDependent;
-import java.lang.management.ManagementFactory;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What all clients of one port may use together. Each port has its own limits, so the clients of one cannot displace
@@ -21,6 +22,7 @@ public record PortLimits(
 
     private static final int MEMORY_BYTES_PER_CONNECTION = 512 << 10;
     private static final int MAX_HANDSHAKES = 1024;
+    private static final long SHEDDING_INTERVAL_MILLIS = 250;
 
     /** Without this bound, each client that does not read would hold megabytes of the kernel's TCP memory. */
     private static final long MAX_UNSENT_SOCKET_BYTES = 256 << 10;
@@ -28,8 +30,7 @@ public record PortLimits(
     /** Derives the limits of port {@code name} from the memory and file descriptors of this process. */
     public static PortLimits createForProcess(String name) {
         long memoryBytes = Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
-        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount();
+        long descriptorCount = FileDescriptors.getLimit();
         return new PortLimits(
                 new ConnectionLimit("handshakes on " + name, Math.clamp(descriptorCount / 16, 1, MAX_HANDSHAKES)),
                 new ConnectionLimit("client connections on " + name, (int)
@@ -44,9 +45,20 @@ public record PortLimits(
         return new PortLimits(limits.handshakes, limits.handshakes, limits.memory, limits.transfers);
     }
 
+    /** Until {@code executor} stops, frees this port's half of the file descriptors that the node's files need. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
+    public void startShedding(ScheduledExecutorService executor) {
+        executor.scheduleWithFixedDelay(
+                () -> connections.shedConnections(Math.ceilDiv(FileDescriptors.getShortageCount(), 2)),
+                SHEDDING_INTERVAL_MILLIS,
+                SHEDDING_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
     /** Counts the connection of an authenticated client. */
     public ConnectionLimit.Entry addClient(Channel channel, Identity client) {
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+        connections.shedConnections(Math.min(1, FileDescriptors.getShortageCount()));
         return connections.addChannel(channel, client.name());
     }
 

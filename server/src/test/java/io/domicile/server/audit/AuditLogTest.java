@@ -7,19 +7,61 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.transport.Identity;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditLogTest {
     @TempDir
     Path directory;
+
+    /** A child process that appends like another node, and is slow between reading the size and writing. */
+    static void main(String[] arguments) throws IOException, InterruptedException {
+        try (FileChannel channel =
+                FileChannel.open(Path.of(arguments[0]), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            channel.lock();
+            long size = channel.size();
+            System.out.println();
+            Thread.sleep(1_500);
+            channel.write(StandardCharsets.UTF_8.encode("{}\n"), size);
+        }
+    }
+
+    @Test
+    void waitsForAnotherNodeThatAppendsToTheSameFile() throws IOException, InterruptedException {
+        Process otherNode = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--class-path=" + System.getProperty("java.class.path"),
+                        AuditLogTest.class.getName(),
+                        directory
+                                .resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl")
+                                .toString())
+                .start();
+        assertThat(otherNode.inputReader().lines().anyMatch(String::isEmpty)).isTrue();
+        try (AuditLog log = new AuditLog(directory, "eu-1-0")) {
+            recordErasure(log, "alice").join();
+        }
+        assertThat(otherNode.waitFor()).isZero();
+
+        List<String> lines = new ArrayList<>();
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.sorted().toList()) {
+                lines.addAll(Files.readAllLines(file));
+            }
+        }
+        assertThat(lines).hasSize(2).startsWith("{}");
+        assertThat(lines.getLast()).startsWith("{\"format_version\":1,");
+    }
 
     @Test
     void startsANewLineAfterATornOneAndEscapesNames() throws IOException {

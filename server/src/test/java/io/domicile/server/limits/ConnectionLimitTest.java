@@ -15,6 +15,18 @@ class ConnectionLimitTest {
     private final List<EmbeddedChannel> channels = new ArrayList<>();
 
     @Test
+    void shedsConnectionsDownToAQuarterOfTheLimit() throws NoSuchAlgorithmException {
+        addChannel("a");
+        addChannel("a");
+        addChannel("a").markUsed();
+
+        limit.shedConnections(0);
+        assertThat(listOpenStates()).containsOnly(true);
+        limit.shedConnections(3);
+        assertThat(listOpenStates()).containsExactly(false, false, true);
+    }
+
+    @Test
     void evictsTheLeastRecentlyUsedConnectionOfTheLargestOwner() throws NoSuchAlgorithmException {
         addChannel("a");
         ConnectionLimit.Entry used = addChannel("b");

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -288,6 +289,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Creates whatever is missing. The label comes first, so an interrupted format leaves an untrusted disk. */
     private static void createLayout(Path directory, DiskLabel label) throws IOException {
+        restrictToOwner(directory);
         boolean isNew = !PathChecks.isPresent(directory.resolve(LABEL_NAME));
         if (isNew) {
             replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
@@ -317,6 +319,21 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         return true;
+    }
+
+    /** Keeps a mode without access for others, since an operator has chosen that. */
+    private static void restrictToOwner(Path directory) {
+        try {
+            String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(directory));
+            if (!permissions.endsWith("---")) {
+                Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+            }
+        } catch (IOException e) {
+            LOG.warn(
+                    "Every user can access {}; give it to the node's user, or run 'chmod o=' on it: {}",
+                    directory,
+                    e.toString());
+        }
     }
 
     private static Optional<DiskLabel> readLabel(Path path) throws IOException {

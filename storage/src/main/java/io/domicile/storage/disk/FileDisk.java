@@ -230,7 +230,7 @@ public final class FileDisk implements Disk {
     @Override
     public long getUsableBytes() {
         try {
-            return fileStore.getUsableSpace();
+            return Math.min(fileStore.getUsableSpace(), FileDescriptors.getUsableBytes());
         } catch (IOException e) {
             throw describeFailure("read the usable space of", directory, e);
         }

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 
 /** File operations of Linux that the JDK lacks. Each opens its file by path, since a channel hides its descriptor. */
 final class SystemCalls {
-    private static final int O_WRONLY = 1;
+    /** On a file system without fallocate(2), the C library's posix_fallocate reads the file's existing blocks. */
+    private static final int O_RDWR = 2;
+
     private static final int O_CLOEXEC = 0x80000;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
@@ -58,7 +60,7 @@ final class SystemCalls {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE_LAYOUT);
             MemorySegment pathText = arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
-            int descriptor = (int) OPEN.invokeExact(state, pathText, O_WRONLY | O_CLOEXEC);
+            int descriptor = (int) OPEN.invokeExact(state, pathText, O_RDWR | O_CLOEXEC);
             errno = descriptor < 0 ? getErrno(state) : operation.invoke(state, descriptor);
             if (descriptor >= 0 && (int) CLOSE.invokeExact(state, descriptor) != 0 && errno == 0) {
                 errno = getErrno(state);

@@ -1,0 +1,72 @@
+package io.domicile.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses a real disk in a child process that has a restriction of some hosts. */
+class RestrictedHostTest {
+    private static final Path STRACE = Path.of("/usr/bin/strace");
+    private static final int FILE_BYTES = 8192;
+
+    @TempDir
+    Path directory;
+
+    /** The child process. It opens up to a number of files, each reserved twice as a spare is, until the disk is full. */
+    static void main(String[] arguments) throws InterruptedException {
+        FileDisk disk = new FileDisk(Path.of(arguments[0]), Runnable::run, _ -> {});
+        List<DiskFile> files = new ArrayList<>();
+        while (files.size() < Integer.parseInt(arguments[1])) {
+            String name = "segment-" + files.size();
+            if (!disk.reserveFile(name, FILE_BYTES) || !disk.reserveFile(name, FILE_BYTES)) {
+                break;
+            }
+            files.add(disk.openFile(name));
+            Thread.sleep(1);
+        }
+        disk.syncDirectory();
+        System.out.print("opened " + files.size());
+    }
+
+    @Test
+    void reservesAFileTwiceWithoutFallocate() throws Exception {
+        assumeTrue(Files.isExecutable(STRACE), "strace is not installed");
+
+        assertThat(runChild(
+                        1,
+                        STRACE.toString(),
+                        "--follow-forks",
+                        "--seccomp-bpf",
+                        "--output=/dev/null",
+                        "--trace=fallocate",
+                        "--inject=fallocate:error=EOPNOTSUPP"))
+                .endsWith("opened 1");
+    }
+
+    @Test
+    void isFullBeforeTheFileDescriptorsAreExhausted() throws Exception {
+        assertThat(runChild(1_000, "sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"))
+                .containsPattern("opened [12]\\d\\d$");
+    }
+
+    private String runChild(int maxFileCount, String... commandPrefix) throws Exception {
+        List<String> command = new ArrayList<>(List.of(commandPrefix));
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--class-path=" + System.getProperty("java.class.path"),
+                RestrictedHostTest.class.getName(),
+                directory.toString(),
+                Integer.toString(maxFileCount)));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        process.waitFor();
+        return output;
+    }
+}
