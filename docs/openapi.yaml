@@ -337,6 +337,7 @@ paths:
       x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Probe"}
+        "403": {$ref: "#/components/responses/Error403"}
         "503": {$ref: "#/components/responses/Error503"}
   /readyz:
     get:
@@ -345,6 +346,7 @@ paths:
       x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Probe"}
+        "403": {$ref: "#/components/responses/Error403"}
         "503": {$ref: "#/components/responses/Error503"}
   /metrics:
     get:
@@ -353,6 +355,7 @@ paths:
       x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Metrics"}
+        "403": {$ref: "#/components/responses/Error403"}
   /console/{resource}:
     parameters:
       - name: resource
@@ -378,7 +381,7 @@ components:
       name: id
       in: path
       required: true
-      description: At most 128 bytes, starting with the issuing jurisdiction and a colon.
+      description: At most 128 bytes, starting with the issuing jurisdiction and a colon. A locate and an erasure also take the customer's digest.
       schema: {type: string, examples: ["eu:12345"]}
     RecordKey:
       name: key
@@ -395,12 +398,12 @@ components:
       name: expected_epoch
       in: query
       required: true
-      description: The epoch of the customer's placement. A customer with another epoch is condition_failed.
+      description: The epoch of the customer's placement. A customer with another epoch is condition_failed. Without it the answer is 428, unless the request repeats a command that has a result.
       schema: {type: integer, format: int64, minimum: 1}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Repeating a request within 24 h returns its first result, a failed condition too.
+      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Repeating a request within 24 h returns its first result, a failed condition too. A read or an abort ignores it.
       schema: {type: string, minLength: 1}
     IfMatch:
       name: If-Match
@@ -530,7 +533,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Error404:
-      description: Only the issuer, or the jurisdiction that erased a customer, says customer_not_found.
+      description: For an id, only the issuer says customer_not_found, or the jurisdiction that erased the customer or lost it in a recovery.
       x-codes: [record_not_found, customer_not_found, path_not_found]
       content:
         application/problem+json:
@@ -621,7 +624,7 @@ components:
       properties:
         jurisdiction: {type: string}
         home: {type: string}
-        epoch: {type: integer, format: int64, description: Rises with every re-home and move.}
+        epoch: {type: integer, format: int64, description: "Rises with every re-home, change of the pin, move and abort."}
         pinned: {type: boolean}
     Transaction:
       type: object
