@@ -43,7 +43,10 @@ public final class Requests {
     /** A command that is not listed here is for operators. */
     public static Permission getRequiredPermission(Request.CommandCase command, boolean isForCatalog, boolean isWrite) {
         if (isForCatalog) {
-            return isWrite ? Permission.WRITE_CATALOG : Permission.OPERATE;
+            // The other writes are invalid for the catalog.
+            return isWrite && command == Request.CommandCase.TRANSACTION
+                    ? Permission.WRITE_CATALOG
+                    : Permission.OPERATE;
         }
         return switch (command) {
             // A request without a known command is then refused as invalid.
