@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.MoveReference;
@@ -158,19 +159,51 @@ class CommandValidationTest extends ClusterFixture {
         String path = "/v1/customers/eu:1/records/balance";
         nodes.openClient("eu-app").asBlocking().createCustomer("eu:1", "eu-1");
 
+        assertThat(sendHttpText("PUT " + path + " HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n100"))
+                .startsWith("HTTP/1.1 400")
+                .contains("needs Content-Length");
+        parseBody(404, nodes.sendRequest("eu-app", "GET", path, ""));
+        parseBody(200, nodes.sendRequest("eu-app", "PUT", path, ""));
+    }
+
+    @Test
+    void refusesAConditionInAFoldedHeaderLine() throws IOException {
+        nodes.openClient("eu-app").asBlocking().createCustomer("eu:1", "eu-1");
+
+        for (String whitespace : List.of(" ", "\t")) {
+            assertThat(sendHttpText("PUT /v1/customers/eu:1/records/k HTTP/1.1\r\nHost: node\r\n" + whitespace
+                            + "If-Match: *\r\nConnection: close\r\nContent-Length: 1\r\n\r\nv"))
+                    .startsWith("HTTP/1.1 400");
+        }
+        assertThat(
+                        sendHttpText(
+                                "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\nConnection: close\r\nContent-Length: 3\r\n\r\n \n "))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aRefusedCreationLeavesNoCustomer() throws IOException {
+        try (ProtocolConnection app = new ProtocolConnection(nodes, "eu-app")) {
+            for (int count = 0; count < 2; count++) {
+                Request.Builder request = app.createRequest("eu:1 ")
+                        .setAfterUnknownOutcome(true)
+                        .setCreateCustomer(CreateCustomer.newBuilder().setCustomerId("eu:1 "));
+
+                Failure failure = app.sendRequest(request).getFailure();
+
+                assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_INVALID_ARGUMENT);
+                assertThat(failure.getFenced()).isTrue();
+            }
+        }
+    }
+
+    private String sendHttpText(String request) throws IOException {
         try (Socket socket = nodes.createSslContext("eu-app")
                 .getSocketFactory()
                 .createSocket(RunningCluster.HOST, nodes.getAddress("eu-1-0").httpPort())) {
-            socket.getOutputStream()
-                    .write(("PUT " + path + " HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n100")
-                            .getBytes(US_ASCII));
-
-            assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
-                    .startsWith("HTTP/1.1 400")
-                    .contains("needs Content-Length");
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), US_ASCII);
         }
-        parseBody(404, nodes.sendRequest("eu-app", "GET", path, ""));
-        parseBody(200, nodes.sendRequest("eu-app", "PUT", path, ""));
     }
 
     private static boolean isDenied(ProtocolConnection connection, Request.Builder request) throws IOException {

@@ -271,6 +271,15 @@ final class WriteExecutor {
             responses.sendResponse(responder, request.getCallId());
             return;
         }
+        if (request.getCommandCase() == Request.CommandCase.CREATE_CUSTOMER
+                && customer.getHeader().getSequence() == 0) {
+            // Every attempt is refused for the same id, and a stored failure would mark that id as used.
+            response.writeMessage(
+                    Response.FAILURE_FIELD_NUMBER,
+                    failure.toBuilder().setFenced(true).build());
+            answerAfterPending(customer, request, response, responder);
+            return;
+        }
         if (Deduplicator.isStoredUnderKey(request, failure)) {
             counters.count(Counter.FAILED_CONDITIONS_STORED);
         } else if (request.getAfterUnknownOutcome()) {

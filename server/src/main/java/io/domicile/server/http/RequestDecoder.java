@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
@@ -37,6 +39,8 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     private boolean isPaused;
     private boolean isDiscarding;
+    private boolean isInBody;
+    private boolean hasFoldedLine;
 
     /** A header of four bytes becomes objects of more than 100. */
     private static final class BoundedHeaders extends DefaultHttpHeaders {
@@ -86,11 +90,35 @@ final class RequestDecoder extends HttpRequestDecoder {
         if (isDiscarding) {
             input.skipBytes(input.readableBytes());
         } else if (!isPaused) {
+            int startIndex = input.readerIndex();
             super.decode(context, input, output);
+            refuseFoldedLines(input, startIndex, output);
             isPaused = !output.isEmpty() && output.getLast() instanceof LastHttpContent;
         }
         if (isPaused && input.isReadable()) {
             context.channel().config().setAutoRead(false);
+        }
+    }
+
+    /**
+     * The superclass appends a line that starts with whitespace to the previous header, which would hide a condition. It
+     * consumes a head in whole lines, and no byte of the body in the same call.
+     */
+    private void refuseFoldedLines(ByteBuf input, int startIndex, List<Object> output) {
+        byte previous = '\n';
+        for (int index = startIndex; !isInBody && index < input.readerIndex(); index++) {
+            byte current = input.getByte(index);
+            hasFoldedLine |= previous == '\n' && (current == ' ' || current == '\t');
+            previous = current;
+        }
+        for (Object message : output) {
+            if (hasFoldedLine
+                    && message instanceof HttpRequest request
+                    && request.decoderResult().isSuccess()) {
+                request.setDecoderResult(
+                        DecoderResult.failure(new IllegalArgumentException("a header line is folded")));
+            }
+            isInBody = !(message instanceof LastHttpContent);
         }
     }
 
