@@ -37,6 +37,7 @@ public final class Shard {
 
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final int TICKS_PER_PERIODIC_RUN = 5;
+    private static final int TICKS_PER_DURABLE_END_RECORD = 100;
 
     private final ShardComponents components;
     private final boolean startsUntrusted;
@@ -130,6 +131,9 @@ public final class Shard {
             components.checkpointer.tick();
             components.witnesses.tick();
             components.peers.persistDuePositions();
+        }
+        if (tickCount % TICKS_PER_DURABLE_END_RECORD == 0 || components.health.isShuttingDown()) {
+            components.log.recordDurableEnd();
         }
         if (++tickCount % TICKS_PER_PERIODIC_RUN == 0) {
             runPeriodicTasks();

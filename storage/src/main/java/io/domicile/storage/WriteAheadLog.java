@@ -60,6 +60,12 @@ public interface WriteAheadLog extends AutoCloseable {
     /** Returns the position of the last durable record. It can advance at any time, and a flush follows then. */
     long getDurablePosition();
 
+    /**
+     * Starts to store where the durable records end. If they later read as unwritten space, which a torn tail does too,
+     * the log then {@link #isDamaged}. It costs two syncs, unless nothing has become durable since the last call.
+     */
+    void recordDurableEnd();
+
     /** Marks a point at which the log can be truncated, and returns the position that the next record will have. */
     long roll();
 

@@ -66,6 +66,12 @@ final class LogMaintenance {
         return erasure.isComplete();
     }
 
+    /** Stores the end of the durable records, and returns it. */
+    long storeSyncedOffset() {
+        writeManifest(manifest.withSyncedOffset(frontier.getDurableOffset()));
+        return manifest.syncedOffset();
+    }
+
     /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns false in the latter case. */
     boolean extendLog(long targetOffset) {
         long endOffset = manifest.endOffset();
@@ -199,8 +205,9 @@ final class LogMaintenance {
 
     private void writeManifest(Manifest newManifest) {
         if (!newManifest.equals(manifest)) {
-            manifestFiles.writeManifest(newManifest);
-            manifest = newManifest;
+            Manifest written = newManifest.withSyncedOffset(frontier.getDurableOffset());
+            manifestFiles.writeManifest(written);
+            manifest = written;
         }
     }
 }

@@ -57,7 +57,7 @@ final class LogRecovery {
         LogReader reader = new LogReader(sectors, settings, manifest, contents);
         long nextOffset = reader.readPrefix();
         Tail tail = scanTail(sectors, nextOffset);
-        if (reader.hasFoundCorruption() || tail.corrupt) {
+        if (reader.hasFoundCorruption() || tail.corrupt || nextOffset < manifest.syncedOffset()) {
             manifest = manifest.withDamage(nextOffset);
             manifestFiles.writeManifest(manifest);
         }

@@ -10,8 +10,9 @@ import java.util.List;
  * @param starts by stream
  * @param endOffset the end of the last segment; no record passes it
  * @param legacyEndOffset records before it have format 2 or 3, and all others a later one
+ * @param syncedOffset all blocks before it were durable when the manifest was written
  */
-record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) {
+record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset, long syncedOffset) {
     /** The {@code legacyEndOffset} of an older log until its first recovery has found the end of its records. */
     static final long UNKNOWN_OFFSET = (1L << 56) - 1;
 
@@ -25,7 +26,7 @@ record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) 
     record StreamStart(long offset, long position, boolean damaged) {}
 
     static Manifest createEmpty(int streamCount, long offset, boolean damaged) {
-        return new Manifest(Collections.nCopies(streamCount, new StreamStart(offset, 1, damaged)), offset, 0);
+        return new Manifest(Collections.nCopies(streamCount, new StreamStart(offset, 1, damaged)), offset, 0, 0);
     }
 
     /** Returns the offset before which all streams are truncated. */
@@ -36,11 +37,11 @@ record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) 
     Manifest withStart(int streamIndex, StreamStart start) {
         List<StreamStart> newStarts = new ArrayList<>(starts);
         newStarts.set(streamIndex, start);
-        return new Manifest(List.copyOf(newStarts), endOffset, legacyEndOffset);
+        return new Manifest(List.copyOf(newStarts), endOffset, legacyEndOffset, syncedOffset);
     }
 
     Manifest withEndOffset(long newEndOffset) {
-        return new Manifest(starts, newEndOffset, legacyEndOffset);
+        return new Manifest(starts, newEndOffset, legacyEndOffset, syncedOffset);
     }
 
     /** Marks all streams as damaged, and makes them start at {@code maxStartOffset} at the latest. */
@@ -50,10 +51,14 @@ record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset) 
                         .map(start -> new StreamStart(Math.min(start.offset, maxStartOffset), start.position, true))
                         .toList(),
                 endOffset,
-                legacyEndOffset);
+                legacyEndOffset, Math.min(syncedOffset, maxStartOffset));
     }
 
     Manifest withLegacyEndOffset(long newLegacyEndOffset) {
-        return new Manifest(starts, endOffset, newLegacyEndOffset);
+        return new Manifest(starts, endOffset, newLegacyEndOffset, syncedOffset);
+    }
+
+    Manifest withSyncedOffset(long newSyncedOffset) {
+        return new Manifest(starts, endOffset, legacyEndOffset, newSyncedOffset);
     }
 }

@@ -23,7 +23,7 @@ final class ManifestFiles {
     /** It covers the schema of the records too. */
     static final int FORMAT_VERSION = 5;
 
-    /** Version 4 has the present blocks, and a subset of the record types and fields. */
+    /** Version 4 has the present blocks, no synced offset, and a subset of the record types and fields. */
     private static final int FIRST_BLOCK_VERSION = 4;
 
     /** Versions 2 and 3 have the frames of {@link LegacyFrameReader}, and a subset of the record types and fields. */
@@ -108,9 +108,10 @@ final class ManifestFiles {
         ByteBuffer buffer = ByteBuffer.allocate(fileBytes)
                 .putInt(MAGIC)
                 .putInt(FORMAT_VERSION)
-                .putInt(settings.sectorBytes())
-                .putInt(settings.blockBytes())
-                .putInt(settings.segmentBytes())
+                .put(encodeSize(settings.sectorBytes()))
+                .put(encodeSize(settings.blockBytes()))
+                .putShort(encodeSize(settings.segmentBytes()))
+                .putLong(manifest.syncedOffset())
                 .putLong(revision)
                 .putLong(first.offset())
                 .putLong(first.position())
@@ -121,6 +122,11 @@ final class ManifestFiles {
         others.forEach(
                 start -> buffer.putLong(encodeDamage(start) | start.offset()).putLong(start.position()));
         return buffer.putInt(fileBytes - Integer.BYTES, computeChecksum(buffer)).clear();
+    }
+
+    /** The exponents leave room for the synced offset in a file of the earlier versions' size. */
+    private static byte encodeSize(int sizeBytes) {
+        return (byte) Integer.numberOfTrailingZeros(sizeBytes);
     }
 
     private static long encodeDamage(StreamStart start) {
@@ -144,7 +150,11 @@ final class ManifestFiles {
             throw new IllegalStateException("The write-ahead log has format version " + formatVersion
                     + ", but this release reads only versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
-        List<Integer> storedSizes = List.of(buffer.getInt(), buffer.getInt(), buffer.getInt());
+        boolean hasSyncedOffset = formatVersion > FIRST_BLOCK_VERSION;
+        List<Integer> storedSizes = hasSyncedOffset
+                ? List.of(1 << buffer.get(), 1 << buffer.get(), 1 << buffer.getShort())
+                : List.of(buffer.getInt(), buffer.getInt(), buffer.getInt());
+        long syncedOffset = hasSyncedOffset ? buffer.getLong() : 0;
         List<Integer> expectedSizes = List.of(settings.sectorBytes(), settings.blockBytes(), settings.segmentBytes());
         if (!storedSizes.equals(expectedSizes)) {
             throw new IllegalStateException("The write-ahead log has sector, block and segment sizes " + storedSizes
@@ -164,7 +174,7 @@ final class ManifestFiles {
             starts.add(new StreamStart(
                     packedOffset & ~DAMAGED_FLAG, buffer.getLong(), (packedOffset & DAMAGED_FLAG) != 0));
         }
-        return new Copy(copyRevision, new Manifest(List.copyOf(starts), endOffset, legacyEndOffset));
+        return new Copy(copyRevision, new Manifest(List.copyOf(starts), endOffset, legacyEndOffset, syncedOffset));
     }
 
     private static int computeChecksum(ByteBuffer buffer) {

@@ -65,6 +65,7 @@ public final class SegmentedLog implements WriteAheadLog {
     /** A truncation may have left segments that are neither recycled nor deleted. */
     private boolean shrinking;
 
+    private boolean isSyncedOffsetDue;
     private boolean allocationFailed;
     private int flushesUntilAllocation;
     private @Nullable Truncation truncation;
@@ -171,6 +172,9 @@ public final class SegmentedLog implements WriteAheadLog {
             startShrinkingStep();
         } else if (allocatesFirst) {
             startAllocation();
+        } else if (isSyncedOffsetDue) {
+            isSyncedOffsetDue = false;
+            submitStep(LogMaintenance::storeSyncedOffset, _ -> {});
         } else if (erasure != null && getDurablePosition() >= erasure.awaitedPosition) {
             startErasureStep(erasure);
         } else if (truncation != null
@@ -252,6 +256,12 @@ public final class SegmentedLog implements WriteAheadLog {
     @Override
     public long getDurablePosition() {
         return stream.durablePosition;
+    }
+
+    /** The first stream does it for all. */
+    @Override
+    public void recordDurableEnd() {
+        isSyncedOffsetDue = stream.index == 0 && log.getManifest().syncedOffset() < log.getDurableOffset();
     }
 
     @Override

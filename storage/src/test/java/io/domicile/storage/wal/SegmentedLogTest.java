@@ -61,6 +61,26 @@ class SegmentedLogTest {
     }
 
     @Test
+    void recordedTailThatReadsAsUnwrittenIsReportedAsDamage() {
+        List<ByteString> records = commitRecords(1);
+        SimulatedDisk.Snapshot unwritten = device.takeSnapshot();
+        commitRecords(2);
+        log.recordDurableEnd();
+        flushUntilIdle();
+        assertThat(reopenLog()).hasSize(3);
+        assertThat(log.isDamaged()).isFalse();
+        String firstSegment = device.listPaths().stream().filter(path -> path.contains("segment-")).findFirst().orElseThrow();
+
+        device.restoreSnapshot(device.takeSnapshot().replaceFiles(firstSegment::equals, unwritten));
+
+        assertThat(reopenLog()).isEqualTo(records);
+        assertThat(log.isDamaged()).isTrue();
+        truncateAll();
+        reopenLog();
+        assertThat(log.isDamaged()).isFalse();
+    }
+
+    @Test
     void everyFlippedBitIsHarmlessOrReportedAsDamage() {
         List<ByteString> records = commitRecords(12);
         SimulatedDisk.Snapshot snapshot = device.takeSnapshot();

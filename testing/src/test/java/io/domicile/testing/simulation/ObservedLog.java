@@ -88,6 +88,11 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public void recordDurableEnd() {
+        delegate.recordDurableEnd();
+    }
+
+    @Override
     public long roll() {
         return delegate.roll();
     }

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import java.util.List;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,36 @@ class RollbackDetectionTest {
             writeAndRollBack(script, snapshot);
 
             node.release();
+            script.runForMillis(8_000);
+
+            script.getNode(EU, 1).release();
+            assertWriteSurvives(script);
+        });
+    }
+
+    /** No running node has seen the write, so only the log's own manifest shows that its last blocks are missing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostTailOfLogIsDetectedLocally(boolean shutsDown) {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            SimulatedDisk disk = node.getDevice().disk;
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(2_000);
+            SimulatedDisk.Snapshot unwritten = disk.takeSnapshot();
+            List<String> segments = disk.listPaths().stream().filter(path -> path.startsWith("log/segment-")).toList();
+            script.write(EU, "key", "new");
+            script.getNode(EU, 1).holdDown(true);
+            if (shutsDown) {
+                node.getShards().forEach(SimulatedShard::beginShutdown);
+            }
+            script.runForMillis(shutsDown ? 50 : 1_100);
+            node.holdDown(true);
+            disk.restoreSnapshot(disk.takeSnapshot().replaceFiles(segments::contains, unwritten));
+
+            node.release();
+            script.getNode(EU, 2).release();
             script.runForMillis(8_000);
 
             script.getNode(EU, 1).release();
