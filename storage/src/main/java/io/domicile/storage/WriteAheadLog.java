@@ -105,7 +105,7 @@ public interface WriteAheadLog extends AutoCloseable {
 
     /**
      * Returns whether records of {@code recordBytes} fit into the space that is preallocated. If not, later calls of
-     * {@link #flush} preallocate it, as far as the disk has room.
+     * {@link #flush} preallocate it, if that leaves as much space free as it takes.
      */
     boolean reserveSpace(long recordBytes);
 

@@ -257,7 +257,15 @@ public final class Checkpointer {
         long unappliedBytes = countUnappliedBytes();
         replaying = unappliedBytes > smallCopyBytes;
         boolean fitsMemory = unappliedBytes <= MAX_COPIED_CHECKPOINTS * SMALL_COPY_DIVISOR * smallCopyBytes;
-        return !replaying || !log.hasCapacity() || (fitsMemory && clock.getNowMillis() >= replayDeadlineMillis);
+        return !replaying || !log.hasCapacity() || (fitsMemory && isLargeCopyDue(unappliedBytes));
+    }
+
+    /** A group has had no quorum since the start. Until its entries have space, checkpoints go on saving only the store. */
+    private boolean isLargeCopyDue(long unappliedBytes) {
+        boolean releasesSpace = log.getSizeBytes() - unappliedBytes >= computeCheckpointBytes();
+        return clock.getNowMillis() >= replayDeadlineMillis
+                && (releasesSpace || !truncationWaiters.isEmpty())
+                && log.reserveSpace(unappliedBytes);
     }
 
     private boolean isCheckpointDue(boolean truncates) {

@@ -72,8 +72,14 @@ final class LogMaintenance {
         return manifest.syncedOffset();
     }
 
-    /** Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns false in the latter case. */
-    boolean extendLog(long targetOffset) {
+    /**
+     * Appends segments until the log reaches {@code targetOffset} or the disk is full. Returns false in the latter case,
+     * and without a segment if the disk has less than {@code minUsableBytes} free.
+     */
+    boolean extendLog(long targetOffset, long minUsableBytes) {
+        if (minUsableBytes > 0 && disk.getUsableBytes() < minUsableBytes) {
+            return false;
+        }
         long endOffset = manifest.endOffset();
         while (endOffset < targetOffset && files.allocateSegment(endOffset)) {
             endOffset += settings.segmentBytes();

@@ -51,7 +51,8 @@ record Manifest(List<StreamStart> starts, long endOffset, long legacyEndOffset, 
                         .map(start -> new StreamStart(Math.min(start.offset, maxStartOffset), start.position, true))
                         .toList(),
                 endOffset,
-                legacyEndOffset, Math.min(syncedOffset, maxStartOffset));
+                legacyEndOffset,
+                Math.min(syncedOffset, maxStartOffset));
     }
 
     Manifest withLegacyEndOffset(long newLegacyEndOffset) {

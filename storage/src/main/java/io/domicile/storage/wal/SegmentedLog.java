@@ -195,7 +195,12 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private void startAllocation() {
         long targetOffset = Math.max(log.getManifest().endOffset() + 1, estimateEndOffset());
-        submitStep(maintenance -> maintenance.extendLog(targetOffset), allocated -> {
+        long ordinaryBytes = settings.reserveBytes() + settings.headroomBytes();
+        long missingBytes = requestedBytes + ordinaryBytes - getSpareBytes();
+        // Spare segments are never given back. So a reservation takes nothing unless all of it fits, and leaves as much
+        // again for the store, which must save the same entries before the log can be truncated.
+        long minUsableBytes = getSpareBytes() < ordinaryBytes ? 0 : missingBytes + requestedBytes;
+        submitStep(maintenance -> maintenance.extendLog(targetOffset, minUsableBytes), allocated -> {
             allocationFailed = !allocated;
             flushesUntilAllocation = allocated ? 0 : FLUSHES_PER_ALLOCATION_RETRY;
         });

@@ -69,7 +69,10 @@ class SegmentedLogTest {
         flushUntilIdle();
         assertThat(reopenLog()).hasSize(3);
         assertThat(log.isDamaged()).isFalse();
-        String firstSegment = device.listPaths().stream().filter(path -> path.contains("segment-")).findFirst().orElseThrow();
+        String firstSegment = device.listPaths().stream()
+                .filter(path -> path.contains("segment-"))
+                .findFirst()
+                .orElseThrow();
 
         device.restoreSnapshot(device.takeSnapshot().replaceFiles(firstSegment::equals, unwritten));
 
@@ -78,6 +81,25 @@ class SegmentedLogTest {
         truncateAll();
         reopenLog();
         assertThat(log.isDamaged()).isFalse();
+    }
+
+    @Test
+    void reservationTakesNothingUnlessItLeavesAsMuchFree() {
+        long usedBytes = device.getUsedBytes();
+        device.setCapacityBytes(usedBytes + 30_000);
+        for (int attempt = 0; attempt < 100; attempt++) {
+            assertThat(log.reserveSpace(10_000)).isFalse();
+            flushUntilIdle();
+        }
+        assertThat(device.getUsedBytes()).isEqualTo(usedBytes);
+        assertThat(log.hasCapacity()).isTrue();
+
+        device.setCapacityBytes(usedBytes + 50_000);
+        for (int attempt = 0; attempt < 100; attempt++) {
+            flushUntilIdle();
+        }
+
+        assertThat(log.reserveSpace(10_000)).isTrue();
     }
 
     @Test

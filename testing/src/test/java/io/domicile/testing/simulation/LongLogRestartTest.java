@@ -4,8 +4,11 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start keeps one copy of a long log in memory. A second one can exceed the heap that sufficed before the stop. */
 class LongLogRestartTest {
@@ -59,6 +62,29 @@ class LongLogRestartTest {
                         assertThat(node.findShard(0).store.getDirtyBytes()).isLessThan(3L * checkpointBytes));
             }
             assertThat(script.read(EU, "key-" + (WRITE_COUNT - 1))).isEqualTo(VALUE);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.8, 3})
+    void logDoesNotGrowWithoutQuorum(double freeSpaceFactor) {
+        FaultScript.run(SETTINGS, script -> {
+            long logBytes = (long) WRITE_COUNT * VALUE.length();
+            writeLongLog(script);
+            SimulatedNode node = script.getNode(EU, 0);
+            SimulatedDisk disk = node.getDevice().disk;
+            script.cluster.listNodes(EU).forEach(each -> each.holdDown(false));
+            long usedBytes = disk.getUsedBytes();
+            disk.setCapacityBytes(usedBytes + (long) (freeSpaceFactor * logBytes));
+            node.shardSettings = createSettings(logBytes);
+
+            node.release();
+            script.runForMillis(40_000);
+
+            assertThat(disk.getUsedBytes() - usedBytes).isLessThan(logBytes / 4);
+            script.getNode(EU, 1).release();
+            script.runForMillis(10_000);
+            script.write(EU, "key", "new");
         });
     }
 

@@ -1,10 +1,10 @@
 package io.domicile.testing.simulation;
 
-import java.util.List;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.storage.disk.SimulatedDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,7 +74,9 @@ class RollbackDetectionTest {
             script.getNode(EU, 2).holdDown(true);
             script.runForMillis(2_000);
             SimulatedDisk.Snapshot unwritten = disk.takeSnapshot();
-            List<String> segments = disk.listPaths().stream().filter(path -> path.startsWith("log/segment-")).toList();
+            List<String> segments = disk.listPaths().stream()
+                    .filter(path -> path.startsWith("log/segment-"))
+                    .toList();
             script.write(EU, "key", "new");
             script.getNode(EU, 1).holdDown(true);
             if (shutsDown) {
