@@ -12,13 +12,16 @@ import java.util.List;
 /**
  * An earlier release. Its source is extracted from the git history into the user's cache directory, where its launcher
  * builds it at the first command.
+ *
+ * @param hasSharedLog the shards of a node share one log, and {@code local start} has {@code --shards}
  */
-record Release(String commit) {
-    static final Release FIRST = new Release("e201a4f49d06edbed8404f6cc662d82ecab30413");
-    static final Release SECOND = new Release("02d99ebe0300b9334e2365fcb607e504079c71a2");
-    static final List<Release> ALL = List.of(FIRST, SECOND);
+record Release(String commit, boolean hasSharedLog) {
+    static final Release FIRST = new Release("e201a4f49d06edbed8404f6cc662d82ecab30413", false);
+    static final Release SECOND = new Release("02d99ebe0300b9334e2365fcb607e504079c71a2", false);
+    static final Release THIRD = new Release("e249f43ed068b7158395c5b758c5304999fa0534", true);
+    static final List<Release> ALL = List.of(FIRST, SECOND, THIRD);
 
-    /** These releases have no {@code --shards}: each of the nine nodes gets a ninth of the cores as shards. */
+    /** In a release without {@code --shards}, each of the nine nodes gets a ninth of the cores as shards. */
     private static final String JAVA_OPTIONS =
             "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=" + 9 * ClusterExtension.SHARD_COUNT;
 
@@ -33,7 +36,9 @@ record Release(String commit) {
                 "DOMICILE_JAVA_OPTIONS=" + JAVA_OPTIONS,
                 extractSource().resolve("bin/domicile").toString()));
         command.addAll(List.of(arguments));
-        command.remove(ClusterExtension.SHARDS_OPTION);
+        if (!hasSharedLog) {
+            command.remove(ClusterExtension.SHARDS_OPTION);
+        }
         return CommandResult.runCommand(command);
     }
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 abstract class UpgradeIT {
     @RegisterExtension
-    private static final ClusterExtension CLUSTER = new ClusterExtension();
+    static final ClusterExtension CLUSTER = new ClusterExtension();
 
     private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
     private static final List<String> EU_REGIONS = List.of("eu-1", "eu-2", "eu-3");
@@ -52,6 +52,7 @@ abstract class UpgradeIT {
     /** A deposit with an idempotency key, the region that serves its replay, and its first result. */
     private record Deposit(String customerId, String key, String replayRegion, JsonNode result) {}
 
+    private final Release release;
     private final Curl euAdmin = new Curl(CLUSTER, "eu-1", "admin");
     private final Curl usAdmin = new Curl(CLUSTER, "us-1", "admin");
     private final List<Deposit> deposits = new ArrayList<>();
@@ -63,6 +64,7 @@ abstract class UpgradeIT {
 
     /** Each release has a subclass, so that they can run in different forks. */
     UpgradeIT(Release release) {
+        this.release = release;
         CLUSTER.setCommandLine(release::runCommand);
     }
 
@@ -70,6 +72,7 @@ abstract class UpgradeIT {
     void opensDataOfRelease() throws IOException {
         writeCheckpointedData();
         checkpointEu();
+        prepareDisks();
         JsonNode moveDone = finishMove("move", "eu:moved", "--home", "us-2");
         JsonNode erasureDone = finishMove("erase", "eu:erased");
         writeUncheckpointedData();
@@ -86,6 +89,7 @@ abstract class UpgradeIT {
         CLUSTER.runLocal("kill", "us");
         assertMarkerIsOnlyInLogs("uncheckpointed");
 
+        List<String> distrustWarnings = listDistrustWarnings();
         CLUSTER.setCommandLine(CommandResult::runInProcess);
         assertEuServesWithTwoRegions();
         CLUSTER.startAllNodes();
@@ -107,7 +111,24 @@ abstract class UpgradeIT {
         assertErasureReachesOldFiles();
 
         CLUSTER.runLocal("stop");
+        assertThat(listDistrustWarnings()).isEqualTo(distrustWarnings);
         assertThat(runJson("audit").required("finding_count").asInt()).isZero();
+    }
+
+    /** Gives disks a history that is particular to one release. All nodes run before and after the call. */
+    void prepareDisks() throws IOException {}
+
+    /** Lists the lines of all nodes' logs in which a shard distrusts its disk. */
+    static List<String> listDistrustWarnings() {
+        return CommandResult.runCommand(List.of(
+                        "grep",
+                        "-rIF",
+                        "recovers before it votes",
+                        CLUSTER.getDirectory().toString()))
+                .stdout()
+                .lines()
+                .sorted()
+                .toList();
     }
 
     private void writeCheckpointedData() throws IOException {
@@ -181,12 +202,26 @@ abstract class UpgradeIT {
         for (int bytes = 0; bytes < RELEASE_CHECKPOINT_BYTES; bytes += LARGE_VALUE_BYTES) {
             euAdmin.putRecord("eu:payer", "deleted-filler", "@" + valueFile);
         }
+        if (release.hasSharedLog()) {
+            // Its checkpoint size depends on the memory.
+            ClusterExtension.waitUntil("every store has the records", () -> {
+                euAdmin.putRecord("eu:payer", "deleted-filler", "@" + valueFile);
+                return EU_REGIONS.stream().allMatch(this::isCheckpointed);
+            });
+        }
         euAdmin.sendRequest("DELETE", "eu:payer/records/deleted-filler").requireStatus(204);
         for (String region : EU_REGIONS) {
             ClusterExtension.waitUntil(
-                    region + " has the records in its store and no longer in its log",
-                    () -> isOnlyIn("store", listFilesWithMarker(region, "checkpointed")));
+                    region + " has the records in its store and no longer in its log", () -> isCheckpointed(region));
         }
+    }
+
+    /** A shared log leaves the bytes of truncated records in its recycled segments. */
+    private boolean isCheckpointed(String region) {
+        List<Path> files = listFilesWithMarker(region, "checkpointed");
+        return release.hasSharedLog()
+                ? files.stream().anyMatch(file -> file.getParent().endsWith("store"))
+                : isOnlyIn("store", files);
     }
 
     private static void assertMarkerIsOnlyInLogs(String name) {
