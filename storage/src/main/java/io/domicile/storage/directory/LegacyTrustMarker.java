@@ -42,8 +42,9 @@ final class LegacyTrustMarker {
     }
 
     /**
-     * Tells {@code chown -R} or {@code chmod -R} from a restore. They change every inode after the last write, and create
-     * none. A restore creates inodes with older contents, or leaves those unchanged that its backup lacks.
+     * Tells {@code chown -R} or {@code chmod -R} from a restore. They create no inode, and either change every file
+     * after the last write, or the node goes on writing. A restore creates inodes with older contents, or leaves those
+     * files unchanged that its backup lacks.
      */
     private boolean hasOnlyNewMetadata(Path anchor, FileTime markerTime) throws IOException {
         List<Path> paths = new ArrayList<>(List.of(anchor));
@@ -64,10 +65,15 @@ final class LegacyTrustMarker {
             }
             // If the file system records no birth time, the JDK returns the modification time.
             hasBirthTimes |= !birthTime.equals(attributes.lastModifiedTime());
-            writeTimes.add(attributes.lastModifiedTime());
-            changeTimes.add(readChangeTime(path));
+            if (!attributes.isDirectory()) {
+                writeTimes.add(attributes.lastModifiedTime());
+                changeTimes.add(readChangeTime(path));
+            }
         }
-        return hasBirthTimes && Collections.min(changeTimes).compareTo(Collections.max(writeTimes)) > 0;
+        FileTime lastWriteTime = Collections.max(writeTimes);
+        return hasBirthTimes
+                && (Collections.min(changeTimes).compareTo(lastWriteTime) > 0
+                        || lastWriteTime.compareTo(readChangeTime(anchor)) > 0);
     }
 
     private static FileTime readChangeTime(Path path) throws IOException {

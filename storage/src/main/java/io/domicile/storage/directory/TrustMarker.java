@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>NUMBER and TIME are the inode number and birth time of the empty directory {@code anchor}. No tool can copy, set
  * or hard-link them, and no change of metadata affects them. A backup that is restored over the existing files has
  * earlier names, so it adds a second marker, or replaces the marker by a copy. A block-level rollback is not detected.
+ * On a file system without birth times, the inode generation replaces TIME.
  *
  * <p>The marker consists of names only, so a renewal is atomic and allocates neither a block nor an inode.
  */
@@ -71,6 +72,14 @@ final class TrustMarker {
             removeRoots();
             validRecord = createRecord();
         }
+        String description = describeAnchor(validRecord.resolve(ANCHOR_NAME));
+        if (!validRecord.getFileName().toString().startsWith(description)) {
+            validRecord = Files.move(
+                    validRecord,
+                    validRecord.resolveSibling(description + generateNonce()),
+                    StandardCopyOption.ATOMIC_MOVE);
+            FileDisk.syncDirectory(requireNonNull(validRecord.getParent()));
+        }
         Path root = replaceNonce(requireNonNull(validRecord.getParent()));
         FileDisk.syncDirectory(directory);
         legacyMarker.removeMarker();
@@ -102,7 +111,8 @@ final class TrustMarker {
         return PathChecks.isPresent(anchor)
                         && Files.readAttributes(anchor, BasicFileAttributes.class)
                                 .isDirectory()
-                        && records.getFirst().getFileName().toString().startsWith(describeAnchor(anchor))
+                        && listDescriptions(anchor).stream()
+                                .anyMatch(records.getFirst().getFileName().toString()::startsWith)
                 ? records.getFirst()
                 : null;
     }
@@ -135,12 +145,26 @@ final class TrustMarker {
     }
 
     private static String describeAnchor(Path anchor) throws IOException {
+        return listDescriptions(anchor).getFirst();
+    }
+
+    /** Returns the valid prefixes of the name of the anchor's parent. The first is the one that a renewal writes. */
+    private static List<String> listDescriptions(Path anchor) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(anchor, BasicFileAttributes.class);
+        String prefix = RECORD_PREFIX + Files.getAttribute(anchor, "unix:ino") + "-";
         // If the file system records no birth time, the JDK returns the modification time, which a copy keeps.
-        FileTime time = attributes.creationTime().equals(attributes.lastModifiedTime())
-                ? (FileTime) Files.getAttribute(anchor, "unix:ctime")
-                : attributes.creationTime();
-        return RECORD_PREFIX + Files.getAttribute(anchor, "unix:ino") + "-" + time.to(TimeUnit.NANOSECONDS) + "-";
+        if (!attributes.creationTime().equals(attributes.lastModifiedTime())) {
+            return List.of(prefix + attributes.creationTime().to(TimeUnit.NANOSECONDS) + "-");
+        }
+        // Release 0.2.0 wrote this one.
+        String byChangeTime =
+                prefix + ((FileTime) Files.getAttribute(anchor, "unix:ctime")).to(TimeUnit.NANOSECONDS) + "-";
+        try {
+            return List.of(prefix + "generation" + FileDisk.readInodeGeneration(anchor) + "-", byChangeTime);
+        } catch (IOException e) {
+            // A local cluster may run on a file system that has no generations either.
+            return List.of(byChangeTime);
+        }
     }
 
     private static Path replaceNonce(Path path) throws IOException {

@@ -97,6 +97,11 @@ public final class FileDisk implements Disk {
         }
     }
 
+    /** Returns the number by which ext4 and XFS tell the successive files of one inode number apart. */
+    public static long readInodeGeneration(Path path) throws IOException {
+        return SystemCalls.readInodeGeneration(path);
+    }
+
     @Override
     public void syncDirectory() {
         syncDirectory(directory);

@@ -20,7 +20,9 @@ final class SystemCalls {
     /** On a file system without fallocate(2), the C library's posix_fallocate reads the file's existing blocks. */
     private static final int O_RDWR = 2;
 
+    private static final int O_RDONLY = 0;
     private static final int O_CLOEXEC = 0x80000;
+    private static final long FS_IOC_GETVERSION = 0x80087601L;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
@@ -30,6 +32,7 @@ final class SystemCalls {
 
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+    private static final MethodHandle IOCTL = linkFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle POSIX_FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle SYNC_FILE_RANGE =
             linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -43,7 +46,8 @@ final class SystemCalls {
 
     /** Extends a file to at least {@code sizeBytes}, which is positive, with blocks that read as zeros. */
     static void reserveBlocks(Path path, long sizeBytes) throws IOException {
-        invokeOnFile(path, (state, descriptor) -> (int) POSIX_FALLOCATE.invokeExact(state, descriptor, 0L, sizeBytes));
+        invokeOnFile(path, O_RDWR, (state, descriptor) ->
+                (int) POSIX_FALLOCATE.invokeExact(state, descriptor, 0L, sizeBytes));
     }
 
     /** Implements {@link DiskFile#startWriteback}. */
@@ -51,16 +55,33 @@ final class SystemCalls {
         int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
         invokeOnFile(
                 path,
+                O_RDWR,
                 (state, descriptor) ->
                         (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, 0L, 0L, flags) == 0 ? 0 : getErrno(state));
     }
 
-    private static void invokeOnFile(Path path, FileOperation operation) throws IOException {
+    /** Implements {@link FileDisk#readInodeGeneration}. */
+    static long readInodeGeneration(Path path) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            // The request is declared with a long, and file systems store an int.
+            MemorySegment generation = arena.allocate(JAVA_LONG);
+            invokeOnFile(
+                    path,
+                    O_RDONLY,
+                    (state, descriptor) ->
+                            (int) IOCTL.invokeExact(state, descriptor, FS_IOC_GETVERSION, generation) == 0
+                                    ? 0
+                                    : getErrno(state));
+            return generation.get(JAVA_LONG, 0);
+        }
+    }
+
+    private static void invokeOnFile(Path path, int accessMode, FileOperation operation) throws IOException {
         int errno;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE_LAYOUT);
             MemorySegment pathText = arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
-            int descriptor = (int) OPEN.invokeExact(state, pathText, O_RDWR | O_CLOEXEC);
+            int descriptor = (int) OPEN.invokeExact(state, pathText, accessMode | O_CLOEXEC);
             errno = descriptor < 0 ? getErrno(state) : operation.invoke(state, descriptor);
             if (descriptor >= 0 && (int) CLOSE.invokeExact(state, descriptor) != 0 && errno == 0) {
                 errno = getErrno(state);

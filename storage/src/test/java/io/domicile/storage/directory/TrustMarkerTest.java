@@ -1,6 +1,7 @@
 package io.domicile.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.domicile.storage.directory.DataDirectory.Stamp;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -111,7 +113,13 @@ class TrustMarkerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"chown -R $(id -u):$(id -g) data", "chmod -R go-rwx data"})
+    @ValueSource(
+            strings = {
+                "chown -R $(id -u):$(id -g) data",
+                "chmod -R go-rwx data",
+                "find data -type f -exec chmod 600 {} +",
+                "chmod -R go-rwx data && sleep 0.02 && echo entry >> data/shard-0/log/segment-1"
+            })
     void changeOfMetadataBeforeUpgradeKeepsTrust(String command) throws Exception {
         writeLegacyMarker();
         runShell("echo entry > data/shard-0/log/segment-1");
@@ -137,6 +145,43 @@ class TrustMarkerTest {
         runShell(restoreCommand);
 
         assertThat(isUntrusted()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A restore over the same files leaves the same inodes and times as chmod -R")
+    void restoreOverSameFilesBeforeUpgradeIsUntrusted() throws Exception {
+        writeLegacyMarker();
+        runShell("echo entry > data/shard-0/log/segment-1 && cp -a data backup");
+        runShell("echo later entry >> data/shard-0/log/segment-1");
+
+        runShell("cp -a backup/. data");
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    /** An inode of 128 bytes has no birth time, and its other times have a resolution of 1 s. */
+    @Test
+    void markerWithoutBirthTimeTellsChangeOfMetadataFromCopy() throws Exception {
+        runShell(
+                "mkdir volume && truncate -s 64M image && (mkfs.ext4 -q -I 128 image && mount -o loop image volume || true)");
+        assumeTrue(Files.exists(root.resolve("volume/lost+found")), "This machine cannot mount the image");
+        try {
+            path = root.resolve("volume/data");
+            DataDirectory.format(path, STAMP);
+            // The marker of release 0.2.0 has the change time.
+            runShell("cd volume/data/trust-* && mv inode-* $(stat -c inode-%i-%Z000000000-0 inode-*/anchor)");
+            assertThat(isUntrusted()).isFalse();
+
+            runShell("sleep 1 && chmod -R go-rwx volume/data");
+            assertThat(isUntrusted()).isFalse();
+
+            runShell("cd volume && cp -a data copy && rm -r data && mv copy data && cd data/trust-*"
+                    + " && name=$(echo inode-*) && mv $name renamed"
+                    + " && mv renamed inode-$(stat -c %i renamed/anchor)-${name#inode-*-}");
+            assertThat(isUntrusted()).isTrue();
+        } finally {
+            runShell("umount --lazy volume");
+        }
     }
 
     /** Writes the marker as release 0.1.0 did. */
