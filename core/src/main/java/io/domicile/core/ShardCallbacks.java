@@ -29,7 +29,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
 
     @Override
     public void requestMerge(Partition partition, RemoteReplica leader) {
-        shard.getComponents().catchUp.requestMerge(partition, leader, () -> {});
+        shard.getComponents().catchUp.requestMerge(partition, leader, _ -> {});
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +37,7 @@ public final class CatchUp {
 
     private record SenderKey(RemoteReplica peer, int slot) {}
 
-    private record MergeRequest(RemoteReplica peer, Runnable onMerged) {}
+    private record MergeRequest(RemoteReplica peer, Consumer<Boolean> onMerged) {}
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -58,7 +59,7 @@ public final class CatchUp {
     private final LinkedHashMap<Partition, MergeRequest> queuedMerges = new LinkedHashMap<>();
     private final Set<Partition> awaitingCheckpoint = new HashSet<>();
     private @Nullable Merge merge;
-    private Runnable onMerged = () -> {};
+    private Consumer<Boolean> onMerged = _ -> {};
 
     public CatchUp(
             LocalShard localShard,
@@ -99,8 +100,12 @@ public final class CatchUp {
         }
     }
 
-    /** Does nothing if the partition is merging. {@code onMerged} does not run either if the merge is abandoned. */
-    public void requestMerge(Partition partition, RemoteReplica peer, Runnable onMerged) {
+    /**
+     * Does nothing if the partition is merging.
+     *
+     * @param onMerged receives {@link Merge#hasPeerProcessedLogs}. It does not run either if the merge is abandoned.
+     */
+    public void requestMerge(Partition partition, RemoteReplica peer, Consumer<Boolean> onMerged) {
         if (!isMerging(partition)) {
             queuedMerges.put(partition, new MergeRequest(peer, onMerged));
         }
@@ -187,7 +192,7 @@ public final class CatchUp {
         windows.values().forEach(CopyWindow::flush);
     }
 
-    private void advanceMerge(Merge current, Runnable onFinished) {
+    private void advanceMerge(Merge current, Consumer<Boolean> onFinished) {
         current.tick();
         if (current.isCopied()) {
             current.cancelSteps();
@@ -201,7 +206,7 @@ public final class CatchUp {
                 counters.count(Counter.MERGES_FINISHED);
                 if (awaitingCheckpoint.remove(current.getPartition())) {
                     current.raiseBases();
-                    onFinished.run();
+                    onFinished.accept(current.hasPeerProcessedLogs());
                 }
             };
             // Until a rebuilt replica is durable, the partition cannot lose another region.

@@ -45,7 +45,9 @@ final class ListResponder {
                 || localShard.getTopology().getPartition(last) != partition.getIndex()) {
             return;
         }
-        ListReply.Builder reply = ListReply.newBuilder().setRequestId(request.getRequestId());
+        ListReply.Builder reply = ListReply.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setProcessedLogs(partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm));
         for (RaftGroup group : partition.getGroups()) {
             reply.addApplied(group.describeApplied());
             reply.addTerms(group.getTerm());

@@ -122,6 +122,11 @@ final class Merge {
         return nextDigest == null && unrequested.isEmpty() && missing.isEmpty();
     }
 
+    /** Returns whether the peer had processed the inherited entries of all three logs before its first page. */
+    boolean hasPeerProcessedLogs() {
+        return firstPage != null && firstPage.getProcessedLogs();
+    }
+
     void receivePage(ListReply page) {
         if (page.getRequestId() != requestId || listRequest == null || isAbandoned()) {
             return;

@@ -166,7 +166,7 @@ final class Reconciliation {
         for (RemoteReplica voter : participants) {
             if (!mergedVoters.contains(voter)) {
                 if (voter.isReachable()) {
-                    catchUp.requestMerge(partition, voter, () -> mergedVoters.add(voter));
+                    catchUp.requestMerge(partition, voter, hasProcessedLogs -> recordMerge(voter, hasProcessedLogs));
                 }
                 return;
             }
@@ -177,6 +177,13 @@ final class Reconciliation {
         });
         // A repair in another group's log can release a customer to this group.
         hasAllCustomers = !partition.hasHeldChanges();
+    }
+
+    /** This store may have lost the effect of entries that only a voter's log still has, so that voter must apply them first. */
+    private void recordMerge(RemoteReplica replica, boolean hasProcessedLogs) {
+        if (hasProcessedLogs || !partition.listOtherVoters(group).contains(replica)) {
+            mergedVoters.add(replica);
+        }
     }
 
     private void advancePage(Digest first, ProvenErasures erasures) {

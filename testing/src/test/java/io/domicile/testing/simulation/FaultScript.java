@@ -116,7 +116,7 @@ final class FaultScript {
         return createSettings(chunkBytes, ShardSettings.DEFAULT.checkpointBytes());
     }
 
-    private static ShardSettings createSettings(int chunkBytes, long checkpointBytes) {
+    static ShardSettings createSettings(int chunkBytes, long checkpointBytes) {
         ShardSettings defaults = ShardSettings.DEFAULT;
         return new ShardSettings(
                 defaults.supportMillis(),

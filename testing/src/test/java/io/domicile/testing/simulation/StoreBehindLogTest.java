@@ -78,13 +78,13 @@ class StoreBehindLogTest {
             writeAndCheckpoint(script, "old");
             List<Snapshot> earlier =
                     incomplete.stream().map(StoreBehindLogTest::takeSnapshot).toList();
-            for (int index = 0; index < 20; index++) {
+            for (int index = 0; index < 400; index++) {
                 script.write(EU, "key", "intermediate" + FILLER);
             }
             writeAndCheckpoint(script, "new");
             complete.holdDown(true);
             // With these settings, the node applies its long log in steps between checkpoints.
-            complete.shardSettings = FaultScript.createCheckpointingSettings();
+            complete.shardSettings = FaultScript.createSettings(1_000, 2_000);
             for (SimulatedNode node : incomplete) {
                 restoreSnapshot(
                         node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier.get(incomplete.indexOf(node))));
