@@ -29,6 +29,7 @@ class BorderRulesTest {
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.data.mutations",
+                        "disk_report.superseded_disk_ids",
                         "inventory_reply.customers",
                         "inventory_reply.customers.moves",
                         "inventory_reply.erasures");
