@@ -11,7 +11,11 @@ That was not enough: if the node starts with an empty disk, no surviving state h
 runs had a receipt that omitted a disk. So each restarted group also lists every known disk on which no node runs, and a placeholder
 for each node of which no disk is known (`LostDisks`). Erasures wait until an operator retires those.
 
-**Test.** `RecoveryAfterNodeChangeTest.moveWaitsForLostDiskOfNodeThatWasAddedAfterCopies`, and the `RECEIPT` check.
+A later run (1 of 145) restored the copy of a drained node beside an intact log that had its release. A release is final, so
+erasures did not wait for that disk. A participant that has left the map now becomes a holder under a new replica id.
+
+**Test.** `RecoveryAfterNodeChangeTest.moveWaitsForLostDiskOfNodeThatWasAddedAfterCopies`,
+`moveWaitsForRestoredDiskThatWasReleased`, and the `RECEIPT` check.
 
 **Cost.** The operator must also retire the placeholder of a node that never held data. If a known node both got and lost a
 disk after the copies, that disk is in no surviving state, and is not listed.

@@ -24,6 +24,11 @@ public final class MapRanges {
                 + 1;
     }
 
+    /** Returns a replica id that no map lists, and that has left every map of {@code incarnation}. */
+    public static int getUnlistedReplicaId(int incarnation) {
+        return incarnation * REPLICA_IDS_PER_INCARNATION;
+    }
+
     /** Returns the lowest offset in the jurisdiction's range of ids that a node can get in {@code map} or a later version. */
     public static int getFirstNodeOffset(Topology.Jurisdiction map) {
         return getIncarnation(map) * NODE_IDS_PER_INCARNATION;

@@ -198,7 +198,7 @@ public final class ReplicaLifecycle {
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
         if (!ReplicaSet.hasLeftMap(localShard, index, replicaId)
-                || retainsData(index, replicaId)
+                || retainsData(index)
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
                 || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS
                 || !pendingReleases.add(release)) {
@@ -224,14 +224,17 @@ public final class ReplicaLifecycle {
         });
     }
 
-    /** The data of a renumbered replica belongs to its former id until the holder sets have the new one. */
-    private boolean retainsData(int index, int replicaId) {
+    /**
+     * Returns whether the shard has data of a replica that has left. That of a renumbered replica belongs to its former id
+     * until the holder sets have the new one.
+     */
+    private boolean retainsData(int index) {
         Partition partition = partitions.find(index);
         if (partition == null) {
             return droppingPartitions.contains(index);
         }
         int localId = partition.getReplicas().getLocalId();
-        return localId == replicaId
+        return ReplicaSet.hasLeftMap(localShard, index, localId)
                 || (partition.hasReceivedEntries()
                         && partition.getGroups().stream()
                                 .anyMatch(group -> group.findHolder(localId, localShard.getDiskId()) == null));

@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.RecoveryProcedure.Report;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
@@ -107,11 +108,12 @@ final class PartitionSurvey {
                                                 > listed.getLast().id()));
     }
 
-    /** Returns whether the replicas report a group of which none of them has any state. */
+    /** Returns whether no node has any state of one of the groups. */
     boolean hasEmptyGroup() {
-        return IntStream.range(0, Topology.REGION_COUNT)
-                .anyMatch(home -> streamGroups(home).findAny().isPresent()
-                        && streamGroups(home).noneMatch(GroupStatus::getElectable));
+        return (copies.isEmpty() && silentNodeIds.isEmpty())
+                || IntStream.range(0, Topology.REGION_COUNT)
+                        .anyMatch(home -> streamGroups(home).findAny().isPresent()
+                                && streamGroups(home).noneMatch(GroupStatus::getElectable));
     }
 
     /** Returns whether the map lists a replica on a node that is not removed in enough regions for a quorum. */
@@ -124,7 +126,7 @@ final class PartitionSurvey {
         return spansQuorum(listed.stream().filter(this::hasCopy).map(Topology.Replica::region));
     }
 
-    RecoveryPlan createPlan() {
+    RecoveryPlan createPlan(int incarnation) {
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().setPartition(partition);
         Set<Holder> holders = new LinkedHashSet<>();
         copies.stream()
@@ -139,8 +141,10 @@ final class PartitionSurvey {
                     .findFirst()
                     .orElse(copy.replicaId);
             plan.addParticipants(encodeReplica(new Topology.Replica(replicaId, nodeId, copy.report.region())));
+            // A newer log can have the release of a restored replica, so its disk needs a release under another id.
+            boolean isListed = listed.stream().anyMatch(replica -> replica.nodeId() == nodeId);
             holders.add(Holder.newBuilder()
-                    .setReplicaId(replicaId)
+                    .setReplicaId(isListed ? replicaId : MapRanges.getUnlistedReplicaId(incarnation))
                     .setNodeId(nodeId)
                     .setDiskId(copy.report.status().getDiskId())
                     .build());

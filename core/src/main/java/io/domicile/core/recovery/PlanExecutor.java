@@ -112,7 +112,8 @@ final class PlanExecutor {
         for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
             if (other.isReachable()
                     && plan.getHoldersList().stream()
-                            .anyMatch(holder -> holder.getReplicaId() == other.id()
+                            .anyMatch(holder -> holder.getNodeId()
+                                            == other.peer().getNodeId()
                                     && holder.getDiskId() == other.peer().getDiskId())) {
                 other.peer().confirmHolder(other);
             }

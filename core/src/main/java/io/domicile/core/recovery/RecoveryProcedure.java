@@ -154,9 +154,9 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
-            planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan()));
-            lostDisks = LostDisks.listLostDisks(map, reports);
             incarnation = selectIncarnation(statuses);
+            planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation)));
+            lostDisks = LostDisks.listLostDisks(map, reports);
         }
         requirePlansCoverReplicas(surveys);
         if (!isStored) {

@@ -1,6 +1,7 @@
 package io.domicile.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.core.recovery.RecoveryProcedure.Report;
 import io.domicile.protocol.Topology;
@@ -35,6 +36,14 @@ class RecoveryProcedureTest {
 
         assertThat(RecoveryProcedure.isNeeded(TOPOLOGY, reports)).isTrue();
         assertThat(procedure.planOrder(TOPOLOGY, reports).getIncarnation()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesPartitionThatNoNodeHasOpened() {
+        List<Report> reports = List.of(createReport(0, 0, 0), createReport(1, 0, 0), createReport(2, 0, 0));
+
+        assertThatThrownBy(() -> RecoveryProcedure.requireRecoverable(TOPOLOGY, reports))
+                .hasMessageContaining("no node has a replica of partitions [1]");
     }
 
     @Test

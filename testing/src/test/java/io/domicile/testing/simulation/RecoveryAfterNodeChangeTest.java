@@ -108,7 +108,14 @@ class RecoveryAfterNodeChangeTest {
                             .count()
                     == Topology.REGION_COUNT);
 
-            recoverAndExpectValue(restoreCopies(copies, List.of(target)), "newer");
+            Runnable endLoss = restoreCopies(copies, List.of(target));
+            // The learner would otherwise win some elections by chance.
+            script.cutLinks((from, to) -> from == target.machine || to == target.machine);
+            script.cluster.getRecoveryOperator(EU).start();
+            script.runForMillis(OBSERVATION_MILLIS);
+            script.healLinks();
+
+            recoverAndExpectValue(endLoss, "newer");
         });
     }
 
@@ -130,6 +137,32 @@ class RecoveryAfterNodeChangeTest {
                     .asString()
                     .contains(added.machine.name);
             lostDevice.retired = true;
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void moveWaitsForRestoredDiskThatWasReleased() {
+        runScript(() -> {
+            SimulatedNode drained = firstNodes.getFirst();
+            List<Copy> copies = takeCopies(List.of(drained));
+            replaceNode(drained);
+            Runnable endLoss = restoreCopies(copies, List.of(firstNodes.getLast()));
+            script.cluster.getRecoveryOperator(EU).start();
+            script.waitUntil(() -> listCustomerGroups(firstNodes.getLast()).stream()
+                            .filter(group -> group.getCaughtUp() && !group.getReconciling())
+                            .count()
+                    == Topology.REGION_COUNT);
+            script.cutLinks((from, to) -> to == drained.machine);
+            endLoss.run();
+
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(drained.getDevice().containsMarker(script.customer)).isTrue();
+            assertThat(script.getMove(EU, attempt).getWaitingForList())
+                    .anyMatch(obstacle -> obstacle.contains(drained.machine.name));
+            script.healLinks();
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
     }
