@@ -8,8 +8,10 @@ import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -120,11 +122,11 @@ public final class ConnectionOptions {
         return root == null || (endpoints != null && !isOnCommandLine("--dir")) ? Optional.empty() : Optional.of(root);
     }
 
-    /** Returns the certificate file of the authority that the command trusts for {@code jurisdiction}. */
-    public Path getAuthorityFile(String jurisdiction) {
+    /** Returns the authorities that the command trusts for the receipts of {@code jurisdiction}. */
+    public List<X509Certificate> readReceiptAuthorities(String jurisdiction) {
         return findDirectory()
-                .map(directory -> ClusterDirectory.open(directory).getAuthorityCertificateFile(jurisdiction))
-                .orElseGet(() -> Objects.requireNonNull(caFile));
+                .map(directory -> ClusterDirectory.open(directory).readReceiptAuthorities(jurisdiction))
+                .orElseGet(() -> Credentials.readCertificates(Objects.requireNonNull(caFile)));
     }
 
     /** Records a changed map in the cluster directory, if the command uses one. */

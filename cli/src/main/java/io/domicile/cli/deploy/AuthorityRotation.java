@@ -51,6 +51,9 @@ record AuthorityRotation(ClusterDirectory directory, String jurisdiction) {
                             || TlsContexts.isSignedBy(certificate, issuer),
                     file + " is from an earlier authority; run 'cert renew' and deploy its files first");
         }
+        PemFiles.writeCertificates(
+                directory.getFormerAuthoritiesFile(jurisdiction),
+                Credentials.readCertificates(directory.getAuthorityCertificateFile(jurisdiction)));
         return writeTrustFiles(List.of(issuer));
     }
 

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The directory that {@code init} and {@code local start} create.
@@ -21,6 +23,7 @@ import java.util.List;
  * <pre>
  * cluster.json                  the topology as of the last change of nodes; written last, so it marks a complete directory
  * authorities/JURISDICTION/     ca.pem (all authorities, newest first), ca.key, and after a change trusted.pem
+ * ca-JURISDICTION.pem           once an authority has been dropped: a copy of that ca.pem, for older receipts
  * users.txt                     the region and name of each user who was issued a certificate
  * authorities/cluster.secret    copied to every new node
  * credentials/REGION/           ca.pem, and ROLE.pem and ROLE.key for each role of users
@@ -125,6 +128,25 @@ public record ClusterDirectory(Path root, Topology topology) {
         return Credentials.readCertificates(Files.exists(file) ? file : getAuthorityCertificateFile(jurisdiction));
     }
 
+    /** Returns every present and former authority in this directory, from which {@code authorities} may be absent. */
+    public List<X509Certificate> readReceiptAuthorities(String jurisdiction) {
+        Stream<Path> regionFiles = topology.findJurisdiction(jurisdiction).stream()
+                .flatMap(map -> map.regions().stream())
+                .map(region -> getCredentialFiles(region.name(), Role.ADMIN).ca());
+        Stream<Path> completeFiles = topology.findJurisdiction(jurisdiction).stream()
+                .flatMap(map ->
+                        Stream.of(getAuthorityCertificateFile(map.name()), getFormerAuthoritiesFile(map.name())));
+        return Stream.concat(completeFiles, regionFiles)
+                .filter(Files::exists)
+                .flatMap(file -> Credentials.readCertificates(file).stream())
+                .distinct()
+                .toList();
+    }
+
+    public Path getFormerAuthoritiesFile(String jurisdiction) {
+        return root.resolve("ca-" + jurisdiction + ".pem");
+    }
+
     public Path getTrustedAuthoritiesFile(String jurisdiction) {
         return getAuthorityDirectory(jurisdiction).resolve("trusted.pem");
     }
@@ -139,6 +161,16 @@ public record ClusterDirectory(Path root, Topology topology) {
 
     public Path getSecretFile() {
         return root.resolve(AUTHORITIES).resolve("cluster.secret");
+    }
+
+    /** Finds a copy of the cluster's secret. Each node's directory has one, as {@code authorities} does. */
+    public Optional<Path> findSecretFile() {
+        Stream<Path> nodeFiles = topology.listRegions().stream()
+                .flatMap(location -> location.getRegion().nodes().stream())
+                .map(node -> getNodeDirectory(node).resolve(getSecretFile().getFileName()));
+        return Stream.concat(Stream.of(getSecretFile()), nodeFiles)
+                .filter(Files::exists)
+                .findFirst();
     }
 
     public Path getCredentialDirectory(String region) {

@@ -13,6 +13,7 @@ import io.domicile.server.pki.ReceiptJson;
 import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -72,21 +73,21 @@ public final class ReceiptCommand {
         CommandSpec command;
 
         /** An option overrides the environment variable of the other. If both options are given, they must agree. */
-        Path getCertificateFile(String jurisdiction) {
+        List<X509Certificate> readAuthorities(String jurisdiction) {
             ParseResult arguments = command.commandLine().getParseResult();
             if (caFile != null && !arguments.hasMatchedOption("--dir")) {
-                return caFile;
+                return Credentials.readCertificates(caFile);
             }
-            Path directoryFile = getDirectoryFile(jurisdiction);
+            List<X509Certificate> directoryAuthorities = readDirectoryAuthorities(jurisdiction);
             if (caFile == null || !arguments.hasMatchedOption("--ca")) {
-                return directoryFile;
+                return directoryAuthorities;
             }
-            if (Collections.disjoint(
-                    Credentials.readCertificates(caFile), Credentials.readCertificates(directoryFile))) {
+            List<X509Certificate> givenAuthorities = Credentials.readCertificates(caFile);
+            if (Collections.disjoint(givenAuthorities, directoryAuthorities)) {
                 throw new CommandException(
                         ReceiptFiles.INVALID_RECEIPT, "--ca is not the authority of " + jurisdiction + " in --dir");
             }
-            return caFile;
+            return givenAuthorities;
         }
 
         Digest resolveDigest(String customer) throws IOException {
@@ -95,15 +96,15 @@ public final class ReceiptCommand {
             }
             Path file = secretFile != null || root == null
                     ? secretFile
-                    : ClusterDirectory.open(root).getSecretFile();
+                    : ClusterDirectory.open(root).findSecretFile().orElse(null);
             if (file == null) {
                 throw CommandException.createInvalidArgument(
-                        "a --customer id needs --dir DIR or --cluster-secret FILE, because its digest is keyed");
+                        "a --customer id needs --cluster-secret FILE or a --dir that has the secret, because its digest is keyed");
             }
             return new Digester(NodeConfig.readClusterSecret(file)).computeDigest(customer);
         }
 
-        private Path getDirectoryFile(String jurisdiction) {
+        private List<X509Certificate> readDirectoryAuthorities(String jurisdiction) {
             if (root == null) {
                 throw CommandException.createInvalidArgument(
                         "name the authority to trust, with --ca FILE or --dir DIR");
@@ -113,7 +114,7 @@ public final class ReceiptCommand {
                 throw new CommandException(
                         ReceiptFiles.INVALID_RECEIPT, "source_jurisdiction is not a jurisdiction of the cluster");
             }
-            return directory.getAuthorityCertificateFile(jurisdiction);
+            return directory.readReceiptAuthorities(jurisdiction);
         }
     }
 
@@ -133,7 +134,7 @@ public final class ReceiptCommand {
                     String customer,
             @Mixin AuthorityOptions authority)
             throws IOException {
-        VerifiedReceipt verified = ReceiptFiles.readVerifiedReceipt(console, file, authority::getCertificateFile);
+        VerifiedReceipt verified = ReceiptFiles.readVerifiedReceipt(console, file, authority::readAuthorities);
         ReceiptJson receipt = verified.receipt();
         if (customer != null
                 && !authority

@@ -15,9 +15,9 @@ import io.domicile.server.pki.InvalidReceiptException;
 import io.domicile.server.pki.MoveJson;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
-import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,10 +41,10 @@ public final class ReceiptFiles {
     /**
      * Reads and verifies {@code file}, or standard input for {@code -}. It fails with {@code invalid_receipt}.
      *
-     * @param authorityFiles returns the trusted authority's certificate file for a source jurisdiction
+     * @param authorities returns the trusted authorities for a source jurisdiction
      */
-    public static VerifiedReceipt readVerifiedReceipt(Console console, Path file, Function<String, Path> authorityFiles)
-            throws IOException {
+    public static VerifiedReceipt readVerifiedReceipt(
+            Console console, Path file, Function<String, List<X509Certificate>> authorities) throws IOException {
         byte[] document = console.readInput(file, MAX_FILE_BYTES);
         try {
             Optional<Signed> binary = parseBinary(document);
@@ -52,8 +52,7 @@ public final class ReceiptFiles {
             ReceiptJson receipt = move != null
                     ? Objects.requireNonNull(move.receipt())
                     : binary.map(Receipts::convertToJson).orElseGet(() -> Receipts.parseJson(document));
-            Receipts.verifyReceipt(
-                    receipt, Credentials.readCertificates(authorityFiles.apply(receipt.sourceJurisdiction())));
+            Receipts.verifyReceipt(receipt, authorities.apply(receipt.sourceJurisdiction()));
             return new VerifiedReceipt(receipt, move == null ? List.of() : verifyMove(move, receipt));
         } catch (InvalidReceiptException e) {
             throw new CommandException(INVALID_RECEIPT, String.valueOf(e.getMessage()), e);

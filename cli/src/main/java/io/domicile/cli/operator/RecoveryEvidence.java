@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,11 +51,11 @@ final class RecoveryEvidence {
     }
 
     /** Verifies a receipt, or each file below a directory. Receipts of moves add nothing. */
-    void readReceipts(Path path, Function<String, Path> authorityFiles) throws IOException {
+    void readReceipts(Path path, Function<String, List<X509Certificate>> authorities) throws IOException {
         for (Path file : listFiles(path)) {
             ReceiptJson receipt;
             try {
-                receipt = ReceiptFiles.readVerifiedReceipt(console, file, authorityFiles)
+                receipt = ReceiptFiles.readVerifiedReceipt(console, file, authorities)
                         .receipt();
             } catch (CommandException e) {
                 throw new CommandException(e.getCode(), file + ": " + e.getMessage(), e);

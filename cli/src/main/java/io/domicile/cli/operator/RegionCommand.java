@@ -91,7 +91,7 @@ public final class RegionCommand {
             RecoveryEvidence evidence = new RecoveryEvidence(
                     console, router.getTopology(), location.jurisdiction().name());
             for (Path path : requireNonNullElse(receipts, List.<Path>of())) {
-                evidence.readReceipts(path, connection::getAuthorityFile);
+                evidence.readReceipts(path, connection::readReceiptAuthorities);
             }
             for (Path path : requireNonNullElse(auditLogs, List.<Path>of())) {
                 evidence.readAuditLogs(path);

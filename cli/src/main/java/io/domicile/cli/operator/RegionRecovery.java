@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RegionRecovery {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_FAILED_ORDER_COUNT = 10;
 
     private final Router router;
@@ -216,8 +217,19 @@ final class RegionRecovery {
                 sendOrder(client, order);
             }
             Polling.sleep(POLL_INTERVAL);
-            answers = client.asBlocking().getShardReports();
+            answers = fetchReports(client);
         }
+    }
+
+    /** A shard that is busy with the recovery can miss a call's timeout. */
+    private List<ShardReport> fetchReports(DomicileClient client) {
+        List<ShardReport> reports = new ArrayList<>();
+        Polling.waitUntil(STATUS_TIMEOUT, POLL_INTERVAL, () -> {
+            reports.clear();
+            reports.addAll(client.asBlocking().getShardReports());
+            return reports.stream().allMatch(report -> report.status().isPresent());
+        });
+        return reports;
     }
 
     /** A node first asks all shards whether the order is justified, so it may accept one after the call's timeout. */

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import io.domicile.cli.CommandResult;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.Move;
 import io.domicile.client.SignedReceipt;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.Receipt;
@@ -17,6 +19,7 @@ import io.domicile.protocol.wire.ReceiptHolder;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.protocol.wire.Volume;
+import io.domicile.server.NodeConfig;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
@@ -203,15 +206,7 @@ class ReceiptCommandTest {
 
     @Test
     void refusesAnAuthorityThatContradictsTheDirectory() throws IOException {
-        Path topologyFile = Files.writeString(directory.resolve("topology.json"), """
-                {"jurisdictions": [{"name": "eu", "regions": [
-                  {"name": "eu-1", "nodes": [{"name": "eu-1-0", "host": "127.0.0.1", "port": 7100}]},
-                  {"name": "eu-2", "nodes": [{"name": "eu-2-0", "host": "127.0.0.1", "port": 7200}]},
-                  {"name": "eu-3", "nodes": [{"name": "eu-3-0", "host": "127.0.0.1", "port": 7300}]}]}]}
-                """);
-        Path root = directory.resolve("cluster");
-        CommandResult.runCommand("init", "--topology", topologyFile, "--dir", root)
-                .assertSuccess();
+        Path root = createClusterDirectory();
         Path file = Files.write(
                 directory.resolve("move.json"), StrictJson.encode(MoveJson.of(createMove(createReceipt(XFS)))));
 
@@ -233,6 +228,71 @@ class ReceiptCommandTest {
         verifyDocument(MAPPER.writeValueAsBytes(move.get("receipt")), "text").assertSuccess();
         verifyDocument(MAPPER.writeValueAsBytes(move.put("destination_jurisdiction", "us")), "text")
                 .assertFailure("invalid_receipt", "field destination_jurisdiction");
+    }
+
+    @Test
+    void verifiesWithDirectoryWhoseAuthoritiesAreOffline() throws IOException {
+        Path root = createClusterDirectory();
+        Path file = writeClusterReceipt(ClusterDirectory.open(root));
+        Files.move(root.resolve("authorities"), directory.resolve("offline"));
+
+        CommandResult.runCommand("receipt", "verify", file, "--dir", root, "--customer", "eu:ada")
+                .assertSuccess();
+    }
+
+    @Test
+    void verifiesReceiptOfDroppedAuthorityWhileAuthoritiesAreOffline() throws IOException {
+        Path root = createClusterDirectory();
+        ClusterDirectory cluster = ClusterDirectory.open(root);
+        Path file = writeClusterReceipt(cluster);
+        Path certFile = directory.resolve("next.pem");
+        Path keyFile = directory.resolve("next.key");
+        CertificateAuthority.create(cluster.topology().clusterId(), "eu").write(certFile, keyFile);
+        CommandResult.runCommand("cert", "add-authority", "eu", certFile, keyFile, "--dir", root)
+                .assertSuccess();
+        CommandResult.runCommand("cert", "renew", "--dir", root).assertSuccess();
+        CommandResult.runCommand("cert", "drop-authorities", "eu", "--dir", root)
+                .assertSuccess();
+        Files.move(root.resolve("authorities"), directory.resolve("offline"));
+
+        CommandResult.runCommand("receipt", "verify", file, "--dir", root).assertSuccess();
+    }
+
+    /** Writes a receipt for {@code eu:ada} that the nodes of {@code cluster} have signed. */
+    private Path writeClusterReceipt(ClusterDirectory cluster) throws IOException {
+        String clusterId = cluster.topology().clusterId();
+        String moveId =
+                new Digester(NodeConfig.readClusterSecret(cluster.getSecretFile())).computeDigest("eu:ada") + "-1";
+        Receipt.Builder receipt = createReceipt(XFS).setClusterId(clusterId).setMoveId(moveId);
+        Credential signer = null;
+        for (ReceiptHolder.Builder holder : receipt.getHoldersBuilderList()) {
+            signer = cluster.readAuthority("eu")
+                    .issueNodeCredential(
+                            holder.getNode().substring(0, 4), holder.getNode(), List.of("localhost"), DEFAULT_VALIDITY);
+            ErasureStatement statement =
+                    ErasureStatement.parseFrom(holder.getStatement().getBody());
+            holder.setStatement(signer.sign(statement.toBuilder()
+                    .setClusterId(clusterId)
+                    .setMoveId(moveId)
+                    .build()
+                    .toByteString()));
+        }
+        return Files.write(
+                directory.resolve("receipt"),
+                signer.sign(receipt.build().toByteString()).toByteArray());
+    }
+
+    private Path createClusterDirectory() throws IOException {
+        Path topologyFile = Files.writeString(directory.resolve("topology.json"), """
+                {"jurisdictions": [{"name": "eu", "regions": [
+                  {"name": "eu-1", "nodes": [{"name": "eu-1-0", "host": "127.0.0.1", "port": 7100}]},
+                  {"name": "eu-2", "nodes": [{"name": "eu-2-0", "host": "127.0.0.1", "port": 7200}]},
+                  {"name": "eu-3", "nodes": [{"name": "eu-3-0", "host": "127.0.0.1", "port": 7300}]}]}]}
+                """);
+        Path root = directory.resolve("cluster");
+        CommandResult.runCommand("init", "--topology", topologyFile, "--dir", root)
+                .assertSuccess();
+        return root;
     }
 
     private CommandResult verifyDocument(byte[] document, String format) throws IOException {

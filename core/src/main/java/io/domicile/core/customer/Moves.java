@@ -3,6 +3,7 @@ package io.domicile.core.customer;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementOrBuilder;
@@ -88,6 +89,20 @@ public final class Moves {
     /** Returns the attempt that brought the customer here, or 0 if it was created here. */
     public static int getArrivalAttempt(int generation, PlacementOrBuilder placement) {
         return Math.max(placement.getLost() ? 0 : generation, placement.getArrivalAttempt());
+    }
+
+    /** Records that move {@code attempt} came from {@code source}, and drops the sources of finished moves. */
+    public static void recordSource(Placement.Builder placement, int attempt, String source) {
+        if (placement.getMoveSourcesList().stream().noneMatch(each -> each.getAttempt() == attempt)) {
+            placement.addMoveSources(MoveSource.newBuilder().setAttempt(attempt).setJurisdiction(source));
+        }
+        List<MoveSource> unfinished = placement.getMoveSourcesList().stream()
+                .filter(each -> {
+                    Move aborted = find(placement.build(), each.getAttempt());
+                    return aborted == null ? each.getAttempt() > placement.getSettledAttempt() : !isFinished(aborted);
+                })
+                .toList();
+        placement.clearMoveSources().addAllMoveSources(unfinished);
     }
 
     /** The only decision point: the customer leaves, and the new generation fences every older content. */

@@ -81,6 +81,7 @@ final class Destination {
         if (decision.getDecision() == Decision.DECISION_SETTLE) {
             placement.setSettledAttempt(Math.max(attempt, placement.getSettledAttempt()));
         }
+        Moves.recordSource(placement, attempt, border.getJurisdiction(message.getOriginNodeId()));
         Completion acknowledge = committed -> acknowledgeDecision(message, committed);
         if (placement.build().equals(customer.getPlacement())) {
             acknowledge.complete(true);
@@ -121,6 +122,7 @@ final class Destination {
                 .setState(MoveState.MOVE_STATE_ABORTING)
                 .setInbound(true)
                 .setDecisionSequence(change.getHeader().getSequence());
+        Moves.recordSource(placement, attempt, border.getJurisdiction(message.getOriginNodeId()));
         customer.propose(Moves.putMove(change, placement, move), committed -> acknowledgeDecision(message, false));
     }
 

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,11 +71,16 @@ final class CustomerResolver {
         return destination
                 .streamArrivals()
                 .filter(attempt -> attempt > destination.summary().getSettledAttempt()
-                        && records.stream()
-                                .flatMap(record -> record.listDepartures().stream())
-                                .noneMatch(move -> move.getAttempt() == attempt))
+                        && !hasOtherSource(attempt, destination, records))
                 .boxed()
                 .toList();
+    }
+
+    private static boolean hasOtherSource(int attempt, ForeignRecord destination, List<ForeignRecord> records) {
+        return destination.summary().getOtherSourceAttemptsList().contains(attempt)
+                || records.stream()
+                        .flatMap(record -> record.listDepartures().stream())
+                        .anyMatch(move -> move.getAttempt() == attempt);
     }
 
     /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
@@ -90,15 +96,19 @@ final class CustomerResolver {
 
     /** Completes the change. With {@code wasErased}, an operator has shown that this jurisdiction erased the customer. */
     Outcome resolve(boolean wasErased) {
-        // A restored log can hold an uncommitted erasure whose attempt a move then took.
+        // A restored log can hold an uncommitted erasure. Any move with its attempt or a later one proves that.
         Move erasure = placement.getErased() ? moves.get(placement.getAttempt()) : null;
         if (erasure == null || Moves.isFinished(erasure)) {
             return resolvePlacement(wasErased);
         }
         boolean hasLeft = records.stream()
-                .flatMapToInt(ForeignRecord::streamArrivals)
-                .anyMatch(attempt -> attempt == erasure.getAttempt());
-        if (hasLeft || hasOtherDestination(erasure)) {
+                .anyMatch(record -> record.streamArrivals().anyMatch(attempt -> attempt >= erasure.getAttempt())
+                        || (record.location().attempt() >= erasure.getAttempt()
+                                && !record.location().jurisdiction().equals(jurisdiction)));
+        if (hasLeft
+                || records.stream()
+                        .flatMapToInt(this::streamStagedAttempts)
+                        .anyMatch(attempt -> attempt >= erasure.getAttempt())) {
             moves.remove(erasure.getAttempt());
             placement.clearErased().clearNeedsWitness();
             return resolvePlacement(!hasLeft);
@@ -146,9 +156,17 @@ final class CustomerResolver {
 
     private boolean hasOtherDestination(Move move) {
         return records.stream()
-                .anyMatch(record -> record.hasCopyFrom(jurisdiction)
-                        && record.summary().getGeneration() == move.getAttempt()
+                .anyMatch(record -> streamStagedAttempts(record).anyMatch(attempt -> attempt == move.getAttempt())
                         && !record.jurisdiction().equals(move.getDestinationJurisdiction()));
+    }
+
+    /** Returns the attempts from here whose staged records a disk of {@code destination} may hold. */
+    private IntStream streamStagedAttempts(ForeignRecord destination) {
+        return IntStream.concat(
+                destination.streamUnfinishedAborts().filter(attempt -> !hasOtherSource(attempt, destination, records)),
+                destination.hasCopyFrom(jurisdiction)
+                        ? IntStream.of(destination.summary().getGeneration())
+                        : IntStream.empty());
     }
 
     /** A tie goes to the other jurisdictions, since a restored log can end with an entry that was never committed. */
@@ -187,9 +205,10 @@ final class CustomerResolver {
                     decideMove(attempt, record, MoveState.MOVE_STATE_ERASING);
                 }
             }
-            Move staged = moves.get(record.summary().getGeneration());
-            if (record.hasCopyFrom(jurisdiction) && staged == null) {
-                decideMove(record.summary().getGeneration(), record, MoveState.MOVE_STATE_ABORTING);
+            for (int attempt : streamStagedAttempts(record).toArray()) {
+                if (!moves.containsKey(attempt)) {
+                    decideMove(attempt, record, MoveState.MOVE_STATE_ABORTING);
+                }
             }
             for (Move move : List.copyOf(moves.values())) {
                 int attempt = move.getAttempt();
@@ -248,6 +267,11 @@ final class CustomerResolver {
                 .filter(move -> move.getState() == MoveState.MOVE_STATE_DONE)
                 .mapToInt(MoveSummary::getAttempt)
                 .reduce(Math.max(placement.getSettledAttempt(), settledAttempt), Math::max));
+        for (ForeignRecord source : records) {
+            source.listDepartures().stream()
+                    .filter(move -> move.getToRequester() && move.getState() == MoveState.MOVE_STATE_ERASING)
+                    .forEach(move -> Moves.recordSource(placement, move.getAttempt(), source.jurisdiction()));
+        }
     }
 
     private Outcome keep() {

@@ -1,6 +1,7 @@
 package io.domicile.core.recovery;
 
 import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Residence;
 import java.util.List;
@@ -53,6 +54,13 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
 
     boolean hasAborted(int attempt) {
         return summary.getMovesList().stream().anyMatch(move -> move.getInbound() && move.getAttempt() == attempt);
+    }
+
+    /** Returns the aborted attempts whose staged records a disk of this jurisdiction may still hold. */
+    IntStream streamUnfinishedAborts() {
+        return summary.getMovesList().stream()
+                .filter(move -> move.getInbound() && move.getState() == MoveState.MOVE_STATE_ABORTING)
+                .mapToInt(MoveSummary::getAttempt);
     }
 
     /** Returns whether this jurisdiction holds a partial or complete copy that {@code source} sent. */

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,7 @@ final class InventoryPage {
 
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
+    private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
     private Digest last;
     private long resendMillis;
 
@@ -68,9 +70,14 @@ final class InventoryPage {
         return List.copyOf(records.headMap(last, true).keySet());
     }
 
-    /** Returns the erasures that the other jurisdictions have witnessed. They can extend beyond {@link #getLast}. */
+    /** Returns the erasures that the other jurisdictions know of. They can extend beyond {@link #getLast}. */
     ProvenErasures getErasures() {
         return erasures;
+    }
+
+    /** Returns the other jurisdictions that report their own erasure of {@code digest}. */
+    Set<String> getErasingJurisdictions(Digest digest) {
+        return erasingJurisdictions.getOrDefault(digest, Set.of());
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
@@ -113,8 +120,13 @@ final class InventoryPage {
             }
         }
         for (WitnessedErasure erasure : reply.getErasuresList()) {
-            (erasure.getByRequester() ? erasures.local() : erasures.foreign())
-                    .add(new Digest(erasure.getDigestHigh(), erasure.getDigestLow()));
+            Digest digest = new Digest(erasure.getDigestHigh(), erasure.getDigestLow());
+            (erasure.getByRequester() ? erasures.local() : erasures.foreign()).add(digest);
+            if (erasure.getBySender()) {
+                erasingJurisdictions
+                        .computeIfAbsent(digest, _ -> new TreeSet<>())
+                        .add(jurisdiction);
+            }
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {

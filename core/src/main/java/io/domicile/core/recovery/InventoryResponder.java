@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 
 /**
  * Tells a recovering jurisdiction what this one has committed about the customers that have taken part in a move,
- * and which erasures it has witnessed.
+ * and which erasures it has made or witnessed.
  *
  * <p>A leader answers once it has applied everything that it had proposed when the query arrived. The query showed it the
  * new incarnation, so it accepts no further message of the old one, and no move to or from the recovering jurisdiction
@@ -130,11 +130,16 @@ final class InventoryResponder {
                 remainingBytes -= summary.getSerializedSize();
             }
             List<String> erasingJurisdictions = header.getPlacement().getErasingJurisdictionsList();
-            if (!erasingJurisdictions.isEmpty()) {
+            // A reconciliation can still drop a restored erasure. It is announced afterwards if it holds.
+            boolean isErasedHere = header.getPlacement().getErased()
+                    && !(header.getPlacement().getNeedsWitness()
+                            && query.partition().isReconciling());
+            if (isErasedHere || !erasingJurisdictions.isEmpty()) {
                 WitnessedErasure erasure = WitnessedErasure.newBuilder()
                         .setDigestHigh(entry.digest().high())
                         .setDigestLow(entry.digest().low())
                         .setByRequester(erasingJurisdictions.contains(requester))
+                        .setBySender(isErasedHere)
                         .build();
                 reply.addErasures(erasure);
                 remainingBytes -= erasure.getSerializedSize();
@@ -175,6 +180,9 @@ final class InventoryResponder {
                 .setResidence(placement.getResidence())
                 .setLocationAttempt(location.attempt())
                 .setLocationNodeId(border.findReplica(location.jurisdiction(), digest));
+        placement.getMoveSourcesList().stream()
+                .filter(source -> !source.getJurisdiction().equals(requester))
+                .forEach(source -> summary.addOtherSourceAttempts(source.getAttempt()));
         for (Move move : placement.getMovesList()) {
             summary.addMoves(MoveSummary.newBuilder()
                     .setAttempt(move.getAttempt())

@@ -56,6 +56,7 @@ final class Reconciliation {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
+    private static final String UNKNOWN_JURISDICTION = "";
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -189,7 +190,7 @@ final class Reconciliation {
     private void advancePage(Digest first, ProvenErasures erasures) {
         // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
         if (page == null || !pageIncarnations.equals(incarnations.getForeign())) {
-            page = startPage(first);
+            page = startPage(first, erasures);
         }
         page.sendDueQueries();
         if (!page.isComplete()) {
@@ -209,16 +210,21 @@ final class Reconciliation {
         digests.addAll(erasures.foreign().subSet(first, true, complete.getLast(), true));
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
         digests.addAll(complete.getErasures().local().tailSet(first));
+        digests.addAll(complete.getErasures().foreign().tailSet(first));
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
-            reconcileCustomer(digest, complete.getRecords(digest), erasures, complete.getErasures());
+            reconcileCustomer(digest, complete.getRecords(digest), erasures, complete);
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
     }
 
-    private InventoryPage startPage(Digest first) {
+    private InventoryPage startPage(Digest first, ProvenErasures erasures) {
         int pageSize = InventoryResponder.getPageSize(settings);
         Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
+        // Each given erasure can need a change too, and a page is proposed in one step.
+        for (NavigableSet<Digest> given : List.of(erasures.local(), erasures.foreign())) {
+            last = findPageEnd(given.tailSet(first), pageSize, last);
+        }
         List<RecordStore.IndexEntry> listed = customers.getStore().listCustomers(first, last, pageSize);
         pageIncarnations = Map.copyOf(incarnations.getForeign());
         listedSequences.clear();
@@ -232,6 +238,16 @@ final class Reconciliation {
                 listed.size() == pageSize ? listed.getLast().digest() : last);
     }
 
+    private static Digest findPageEnd(Set<Digest> sortedDigests, int pageSize, Digest last) {
+        int digestCount = 0;
+        for (Digest digest : sortedDigests) {
+            if (++digestCount == pageSize) {
+                return digest.compareTo(last) < 0 ? digest : last;
+            }
+        }
+        return last;
+    }
+
     private Set<MoveId> listUnclaimedArrivals(InventoryPage complete) {
         Set<MoveId> arrivals = new HashSet<>();
         for (Digest digest : complete.listDigests()) {
@@ -243,7 +259,8 @@ final class Reconciliation {
     }
 
     private void reconcileCustomer(
-            Digest digest, List<ForeignRecord> records, ProvenErasures erasures, ProvenErasures witnessed) {
+            Digest digest, List<ForeignRecord> records, ProvenErasures erasures, InventoryPage complete) {
+        ProvenErasures witnessed = complete.getErasures();
         boolean wasErased =
                 erasures.local().contains(digest) || witnessed.local().contains(digest);
         CustomerHeader header = customers.getHeader(digest);
@@ -269,22 +286,32 @@ final class Reconciliation {
                 clock.getWallMillis(),
                 change);
         boolean isKnown = Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
-        // If no jurisdiction knows an erased customer, this one may be its issuer, and must not create it again.
-        boolean wasErasedAbroad = ((header.getSequence() > 0 || records.isEmpty())
-                        && erasures.foreign().contains(digest))
-                || (isKnown
-                        && (witnessed.foreign().contains(digest)
-                                || header.getPlacement().getErasingJurisdictionsCount() > 0));
+        // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
+        Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());
+        erasingJurisdictions.addAll(complete.getErasingJurisdictions(digest));
+        if (erasingJurisdictions.isEmpty()
+                && (erasures.foreign().contains(digest) || witnessed.foreign().contains(digest))) {
+            erasingJurisdictions.add(UNKNOWN_JURISDICTION);
+        }
+        boolean wasErasedAbroad = isKnown && !erasingJurisdictions.isEmpty();
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);
             unrepeatedErasureListener.accept(digest);
         }
-        if (header.getSequence() > 0 || resolver.needsHeader()) {
-            proposeChange(change.build());
-            reportOutcome(digest, change.getHeader(), outcome);
+        if (header.getSequence() == 0 && !resolver.needsHeader()) {
+            if (erasingJurisdictions.isEmpty()) {
+                return;
+            }
+            change.clearClear().setHeader(header.toBuilder().setSequence(1));
         }
+        change.getHeaderBuilder()
+                .getPlacementBuilder()
+                .clearErasingJurisdictions()
+                .addAllErasingJurisdictions(erasingJurisdictions);
+        proposeChange(change.build());
+        reportOutcome(digest, change.getHeader(), outcome);
     }
 
     private void proposeChange(Change change) {

@@ -85,6 +85,31 @@ class CustomerResolverTest {
         assertThat(placement.getErased()).isFalse();
     }
 
+    @Test
+    void restoredErasureYieldsToArrivalWithLaterAttempt() {
+        CustomerSummary resident = CustomerSummary.newBuilder()
+                .setResidence(Residence.RESIDENCE_RESIDENT)
+                .setGeneration(2)
+                .setSettledAttempt(2)
+                .build();
+
+        Placement placement = resolvePlacement("", new ForeignRecord("eu", new Location(2, "eu"), resident));
+
+        assertThat(placement.getErased()).isFalse();
+        assertThat(placement.getNeedsWitness()).isFalse();
+        assertThat(placement.getMovesList()).isEmpty();
+        assertThat(placement.getHintJurisdiction()).isEqualTo("eu");
+    }
+
+    @Test
+    void restoredErasureFollowsAbortOfMoveWithLaterAttempt() {
+        Placement placement = resolvePlacement("", createPreparedCopy("eu", 2));
+
+        assertThat(placement.getMovesList())
+                .map(Move::getDestinationJurisdiction)
+                .containsExactly("eu", "");
+    }
+
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
         CustomerSummary summary = CustomerSummary.newBuilder()
                 .setResidence(Residence.RESIDENCE_PREPARED)

@@ -36,6 +36,9 @@ public final class Receipts {
     /** The newest version of receipts and statements. A receipt can hold statements of an older one. */
     private static final int FORMAT_VERSION = 2;
 
+    /** A move finishes only while a quorum runs, and each running holder signs. So one key cannot make a receipt. */
+    private static final int MIN_SIGNING_REGION_COUNT = Topology.REGION_COUNT / 2 + 1;
+
     private Receipts() {}
 
     public static ReceiptJson convertToJson(SignedReceipt receipt) {
@@ -99,7 +102,8 @@ public final class Receipts {
      * Verifies that a node of the source jurisdiction signed the receipt, that the readable fields are the signed
      * ones, and that every holder either signed a statement for this move or is retired.
      *
-     * @param authorities the source jurisdiction's; a receipt from the time of a replacement needs the old and the new
+     * @param authorities only the source jurisdiction's count; a receipt from the time of a replacement needs the old
+     *     and the new
      */
     public static void verifyReceipt(ReceiptJson json, List<X509Certificate> authorities) {
         Signed signed = Signed.newBuilder()
@@ -107,19 +111,21 @@ public final class Receipts {
                 .setSignature(decodeBase64(json.signed().signatureBase64()))
                 .setCertificate(decodeBase64(json.signed().certificateBase64()))
                 .build();
-        X509Certificate signer = verifySignature("the receipt", signed, authorities);
         Receipt receipt = parseBody(Receipt.parser(), signed);
+        List<X509Certificate> sourceAuthorities = authorities.stream()
+                .filter(authority -> CertificateAuthority.isAuthorityOf(
+                        authority, receipt.getClusterId(), receipt.getSourceJurisdiction()))
+                .toList();
+        require(
+                !sourceAuthorities.isEmpty(),
+                "the authority is not that of the receipt's cluster and source jurisdiction");
+        X509Certificate signer = verifySignature("the receipt", signed, sourceAuthorities);
         requireKnownVersion("the receipt", receipt.getFormatVersion());
         if (receipt.getFormatVersion() > 1) {
             requireValidAt("the receipt", signer, receipt.getFinishedAtMillis());
         }
         require(convertToJson(signed).equals(json), "the readable fields differ from the signed bytes");
-        require(
-                authorities.stream()
-                        .allMatch(authority -> CertificateAuthority.isAuthorityOf(
-                                authority, receipt.getClusterId(), receipt.getSourceJurisdiction())),
-                "the authority is not that of the receipt's cluster and source jurisdiction");
-        verifyHolders(receipt, authorities);
+        verifyHolders(receipt, sourceAuthorities);
     }
 
     /**
@@ -152,6 +158,10 @@ public final class Receipts {
                 regionCount >= Topology.REGION_COUNT,
                 "a holder is missing: the receipt accounts for " + regionCount + " of " + Topology.REGION_COUNT
                         + " regions");
+        require(
+                signingRegions.size() >= MIN_SIGNING_REGION_COUNT,
+                "the receipt has statements from %d of %d regions, and needs at least %d"
+                        .formatted(signingRegions.size(), Topology.REGION_COUNT, MIN_SIGNING_REGION_COUNT));
     }
 
     private static X509Certificate verifyStatement(

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.ReceiptHolder;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.server.json.StrictJson;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,29 @@ class ReceiptsTest {
         receipt.getHoldersBuilder(2).clearStatement().setRetired(true);
 
         assertThatCode(() -> verifySigned(signReceipt(receipt))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void rejectsAReceiptThatOneKeyCanProduce() {
+        Receipt.Builder receipt = createReceipt();
+        receipt.getHoldersBuilder(1).clearStatement().setRetired(true);
+        receipt.getHoldersBuilder(2).clearStatement().setRetired(true);
+        assertRejected(signReceipt(receipt), "statements from 1 of 3 regions");
+
+        receipt.getHoldersBuilder(0).clearStatement().setRetired(true);
+        assertRejected(signReceipt(receipt), "statements from 0 of 3 regions");
+    }
+
+    @Test
+    void usesOnlyTheAuthoritiesOfTheSource() {
+        CertificateAuthority foreign = CertificateAuthority.create("test", "us");
+        List<X509Certificate> authorities = List.of(foreign.getCertificate(), AUTHORITY.getCertificate());
+        Signed forged = foreign.issueNodeCredential("eu-1", "eu-1-0", List.of("localhost"), DEFAULT_VALIDITY)
+                .sign(createReceipt().build().toByteString());
+
+        Receipts.verifyReceipt(Receipts.convertToJson(signReceipt(createReceipt())), authorities);
+        assertThatThrownBy(() -> Receipts.verifyReceipt(Receipts.convertToJson(forged), authorities))
+                .hasMessageContaining("was not issued by");
     }
 
     @ParameterizedTest

@@ -32,6 +32,7 @@ class BorderRulesTest {
                         "disk_report.superseded_disk_ids",
                         "inventory_reply.customers",
                         "inventory_reply.customers.moves",
+                        "inventory_reply.customers.other_source_attempts",
                         "inventory_reply.erasures");
     }
 

@@ -29,6 +29,9 @@ final class Monitor {
     /** The bits of one jurisdiction in a mask of all nine regions. */
     private static final int REGION_BITS = 0b111;
 
+    /** The digests that a test has generated as evidence for a recovery. */
+    final Set<Digest> digestsWithoutCustomer = new HashSet<>();
+
     final ResidencyChecker residency;
     final LeaderChecker leaders = new LeaderChecker();
     private final Environment environment;
@@ -108,7 +111,7 @@ final class Monitor {
     }
 
     void observeHeader(Machine machine, String shardName, Digest digest, CustomerHeader header) {
-        if (!digest.isCatalog()) {
+        if (!digest.isCatalog() && !digestsWithoutCustomer.contains(digest)) {
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }
     }

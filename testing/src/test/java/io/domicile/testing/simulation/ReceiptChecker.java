@@ -57,6 +57,16 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
             }
+            long signingRegionCount = devices.stream()
+                    .filter(device -> receipt.getHoldersList().stream()
+                            .anyMatch(holder -> holder.hasStatement() && isSameDisk(holder, device)))
+                    .map(device -> device.machine.region)
+                    .distinct()
+                    .count();
+            require(
+                    signingRegionCount >= 2,
+                    Invariant.RECEIPT,
+                    () -> "the receipt of " + move + " has statements from " + signingRegionCount + " regions");
             for (ReceiptHolder holder : receipt.getHoldersList()) {
                 require(
                         holder.getRetired()

@@ -523,11 +523,11 @@ class RegionRecoveryTest {
         script.cluster.listNodes(EU).forEach(SimulatedNode::release);
     }
 
-    private static void eraseCustomer(FaultScript script, int jurisdiction) {
+    static void eraseCustomer(FaultScript script, int jurisdiction) {
         script.waitForMoveReport(jurisdiction, startErasure(script, jurisdiction), MoveState.MOVE_STATE_DONE);
     }
 
-    private static int startErasure(FaultScript script, int jurisdiction) {
+    static int startErasure(FaultScript script, int jurisdiction) {
         Response erasure = script.call(
                 jurisdiction,
                 script.customer
@@ -547,11 +547,11 @@ class RegionRecoveryTest {
         script.waitUntilSettled();
     }
 
-    private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script) {
+    static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script) {
         return takeSnapshots(script, EU);
     }
 
-    private static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script, int jurisdiction) {
+    static List<SimulatedDisk.Snapshot> takeSnapshots(FaultScript script, int jurisdiction) {
         script.runForMillis(300);
         return script.cluster.listNodes(jurisdiction).stream()
                 .map(node -> node.getDevice().disk.takeSnapshot())
@@ -559,12 +559,11 @@ class RegionRecoveryTest {
     }
 
     /** Without {@code isFlagged} it is a block-level rollback, which only the other jurisdictions can reveal. */
-    private static Runnable restoreSnapshots(
-            FaultScript script, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
+    static Runnable restoreSnapshots(FaultScript script, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
         return restoreSnapshots(script, EU, snapshots, isFlagged);
     }
 
-    private static Runnable restoreSnapshots(
+    static Runnable restoreSnapshots(
             FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots, boolean isFlagged) {
         List<SimulatedNode> nodes = script.cluster.listNodes(jurisdiction);
         for (SimulatedNode node : nodes) {
@@ -585,7 +584,7 @@ class RegionRecoveryTest {
                 .getVersion();
     }
 
-    private static FailureCode getFailureCode(FaultScript script, int jurisdiction) {
+    static FailureCode getFailureCode(FaultScript script, int jurisdiction) {
         return script.call(jurisdiction, script.createGet("key")).getFailure().getCode();
     }
 }
