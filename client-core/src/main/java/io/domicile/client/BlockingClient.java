@@ -130,6 +130,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.retireDisk(nodeId, diskId));
     }
 
+    ScanPage scanDespiteGap(String customerId, ScanQuery query, RequestOptions options) {
+        return awaitResult(() -> client.scanDespiteGap(customerId, query, options));
+    }
+
     private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {
         if (client.isIoThread()) {
             throw new IllegalStateException("a blocking call on an I/O thread of the client would deadlock");

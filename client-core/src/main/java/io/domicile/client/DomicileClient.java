@@ -5,6 +5,7 @@ import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
@@ -192,7 +193,7 @@ public final class DomicileClient implements AutoCloseable {
         ListenerCall call = ListenerCall.acquireCall();
 
         try {
-            call.prepareRequest(encoder.encodeScan(customerId, query, options, call), null);
+            call.prepareRequest(encoder.encodeScan(customerId, query, options, false, call), null);
         } catch (DomicileException e) {
             listener.handleError(e);
             return;
@@ -295,7 +296,7 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Atomically replaces all records of a customer whose requests fail with {@code records_damaged}. For any other, it
-     * fails with {@code condition_failed}. The customer's idempotency keys are forgotten. Needs role admin.
+     * fails with {@code condition_failed}. Damaged idempotency keys are forgotten. Needs role admin.
      */
     public CompletableFuture<Placement> restoreCustomer(String customerId, List<Operation> puts) {
         return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts), decoder::decodePlacement);
@@ -355,6 +356,12 @@ public final class DomicileClient implements AutoCloseable {
         return sender.sendRequest(
                 () -> encoder.encodeCatalogRequest(Request.newBuilder().setTransaction(transaction)),
                 (response, trace) -> response.toMessage().getTransaction());
+    }
+
+    CompletableFuture<ScanPage> scanDespiteGap(String customerId, ScanQuery query, RequestOptions options) {
+        return sender.sendRequest(
+                () -> encoder.encodeScan(customerId, query, options, true, ProtoWriter::new),
+                (response, trace) -> decoder.decodeScan(query, response, trace));
     }
 
     CompletableFuture<ScanResult> scanCatalog(Scan scan) {

@@ -34,6 +34,12 @@ public final class OperatorCalls {
         return client.transactOnCatalog(transaction);
     }
 
+    /** Also reads a customer whom a recovery has left with later writes and without earlier ones. Role app suffices. */
+    public static ScanPage scanDespiteGap(
+            BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
+        return client.scanDespiteGap(customerId, query, options);
+    }
+
     public static CompletableFuture<ScanResult> scanCatalog(DomicileClient client, Scan scan) {
         return client.scanCatalog(scan);
     }

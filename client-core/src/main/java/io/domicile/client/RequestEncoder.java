@@ -85,7 +85,8 @@ final class RequestEncoder {
         return request;
     }
 
-    Slice encodeScan(String customerId, ScanQuery query, RequestOptions options, WriterSource writers) {
+    Slice encodeScan(
+            String customerId, ScanQuery query, RequestOptions options, boolean allowsGap, WriterSource writers) {
         ProtoWriter writer = beginRequest(
                 customerId, options, query.prefix().size() + query.afterKey().size(), writers);
         int scanOffset = writer.beginMessage(Request.SCAN_FIELD_NUMBER);
@@ -94,6 +95,7 @@ final class RequestEncoder {
         writer.writeBool(Scan.REVERSE_FIELD_NUMBER, query.reverse());
         writer.writeBool(Scan.KEYS_ONLY_FIELD_NUMBER, query.keysOnly());
         writer.writeBytes(Scan.AFTER_KEY_FIELD_NUMBER, query.afterKey().toByteString());
+        writer.writeBool(Scan.ALLOWS_GAP_FIELD_NUMBER, allowsGap);
         writer.endMessage(scanOffset);
         return writer.getSlice();
     }

@@ -98,6 +98,10 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     @Override
     public void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
         ShardComponents components = shard.getComponents();
+        components
+                .recovery
+                .getMarkedCustomers()
+                .observePlacement(digest, previous.getPlacement(), header.getPlacement());
         int home = header.getPlacement().getHome();
         if (Customers.isResident(previous) && !Customers.isResident(header)) {
             components.placementFeed.addDeparture(digest);

@@ -247,6 +247,7 @@ final class ShardComponents {
                 loopScheduler,
                 host.computeQueue(),
                 store,
+                incarnations,
                 partitions,
                 customers,
                 checkpointer);

@@ -32,6 +32,15 @@ public final class Requests {
                 && request.getStartMove().getDestinationJurisdiction().isEmpty();
     }
 
+    /** An erasure, the status of one, a restore, and the location of a customer need no records. */
+    public static boolean needsIntactRecords(Request request) {
+        return !isErase(request)
+                && !request.hasRestoreRecords()
+                && !request.hasGetMove()
+                && !request.hasLocate()
+                && !request.hasProbe();
+    }
+
     /** Returns whether the request may be sent only after a confirmation of residence. */
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()

@@ -118,7 +118,9 @@ public final class RegionCommand {
                 "unrepeated_erasures",
                 result.unrepeatedErasures(),
                 "customers_with_gaps",
-                result.customersWithGaps()));
+                result.customersWithGaps(),
+                "rolled_back_customers",
+                result.rolledBackCustomers()));
         if (result.newestWriteAt() != null) {
             details.put("newest_write_at", result.newestWriteAt());
         }

@@ -51,7 +51,8 @@ final class RegionRecovery {
      * @param lostCustomers each by its digest, or by the id of the move that brought it
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
-     * @param customersWithGaps the digests of customers who have lost earlier changes, and may have kept later ones
+     * @param customersWithGaps the digests of customers who have lost earlier writes and kept later ones
+     * @param rolledBackCustomers the digests of customers who are served from their newest intact copy
      */
     record Result(
             String jurisdiction,
@@ -65,7 +66,8 @@ final class RegionRecovery {
             List<String> lostCustomers,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
-            List<String> customersWithGaps) {
+            List<String> customersWithGaps,
+            List<String> rolledBackCustomers) {
         String formatText() {
             if (preview) {
                 return possibleLoss + "\nNothing was changed; to proceed, add --accept-data-loss.";
@@ -87,7 +89,10 @@ final class RegionRecovery {
             lostCustomers.forEach(customer ->
                     lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
             customersWithGaps.forEach(digest -> lines.add("Gap: customer " + digest
-                    + " has lost earlier changes and may have kept later ones. Check its records."));
+                    + " has lost earlier writes and kept later ones, and is refused. Run 'export --include-gaps',"
+                    + " correct its records, and run 'customer restore'."));
+            rolledBackCustomers.forEach(digest -> lines.add("Rolled back: customer " + digest
+                    + " is served from its newest intact copy, which lacks its latest changes."));
             return String.join("\n", lines);
         }
     }
@@ -115,7 +120,19 @@ final class RegionRecovery {
         JurisdictionReports current = JurisdictionReports.fetch(router, jurisdiction);
         if (isServing(current.health())) {
             return new Result(
-                    jurisdiction, false, List.of(), "", null, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+                    jurisdiction,
+                    false,
+                    List.of(),
+                    "",
+                    null,
+                    0,
+                    0,
+                    0,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -152,6 +169,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
         }
         console.printProgress(possibleLoss);
@@ -180,7 +198,8 @@ final class RegionRecovery {
                 procedure.listLostCustomers(),
                 evidence.listUncertain().stream().map(Digest::toString).toList(),
                 procedure.listUnrepeatedErasures(),
-                procedure.listCustomersWithGaps());
+                procedure.listCustomersWithGaps(),
+                procedure.listRolledBackCustomers());
     }
 
     /** Just after a restart, no leader can say whether the jurisdiction serves or an earlier run is unfinished. */

@@ -59,6 +59,12 @@ public final class ExportCommand implements Callable<Integer> {
             description = "With --file: save progress in this file, and resume from it if it exists.")
     private @Nullable Path checkpointFile;
 
+    @Option(
+            names = "--include-gaps",
+            description =
+                    "Also export the customers whom 'region recover' lists with a gap. Their records may be inconsistent.")
+    private boolean includesGaps;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -91,7 +97,7 @@ public final class ExportCommand implements Callable<Integer> {
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
-                new Exporter(router, executor, output, progress).exportCustomers(input);
+                new Exporter(router, executor, output, progress, includesGaps).exportCustomers(input);
                 if (file != null) {
                     file.publishFile();
                     progress.finishRun();

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
+import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
@@ -42,6 +44,7 @@ final class Exporter {
     private final Executor executor;
     private final CheckedOutputStream output;
     private final TransferProgress progress;
+    private final boolean includesGaps;
     private long windowRecordCount;
     private long windowByteCount;
 
@@ -60,11 +63,17 @@ final class Exporter {
     private record Window(List<PendingCustomer> customers, long lineCount, long inputChecksum) {}
 
     /** A flush of {@code output} must make it as durable as the checkpoint. */
-    Exporter(Router router, Executor executor, CheckedOutputStream output, TransferProgress progress) {
+    Exporter(
+            Router router,
+            Executor executor,
+            CheckedOutputStream output,
+            TransferProgress progress,
+            boolean includesGaps) {
         this.router = router;
         this.executor = executor;
         this.output = output;
         this.progress = progress;
+        this.includesGaps = includesGaps;
     }
 
     /** Exports the customer of each remaining line of {@code customerIds}, and flushes the output. */
@@ -174,7 +183,7 @@ final class Exporter {
         String customerId =
                 bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
         return Retries.sendRequest(() -> router.route(customerId, client -> {
-            ScanPage page = client.scan(customerId, FIRST_QUERY, options);
+            ScanPage page = scanPage(client, customerId, FIRST_QUERY, options);
             Placement placement = client.locate(customerId);
             return encodePage(customerId, placement.home(), placement.pinned(), page);
         }));
@@ -186,12 +195,18 @@ final class Exporter {
             ScanPage page = Retries.sendRequest(() -> router.routeFrom(
                     previous.jurisdiction(),
                     customerId,
-                    client -> client.asBlocking().scan(customerId, query)));
+                    client -> scanPage(client.asBlocking(), customerId, query, RequestOptions.DEFAULT)));
             return encodePage(customerId, previous.home(), false, page);
         } catch (DomicileException e) {
             // A part of the customer is written, so the line cannot simply be skipped.
             throw progress.createInterruption(e);
         }
+    }
+
+    private ScanPage scanPage(BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
+        return includesGaps
+                ? OperatorCalls.scanDespiteGap(client, customerId, query, options)
+                : client.scan(customerId, query, options);
     }
 
     private static EncodedPage encodePage(String customerId, String home, boolean pinned, ScanPage page) {

@@ -117,6 +117,8 @@ public final class Moves {
                         .setEpoch(epoch)
                         .setPinned(false)
                         .clearLost()
+                        .clearIntactSequence()
+                        .clearHasGap()
                         .setHintJurisdiction(move.getDestinationJurisdiction())
                         .setErased(move.getDestinationJurisdiction().isEmpty())
                         .setNeedsWitness(move.getDestinationJurisdiction().isEmpty()),

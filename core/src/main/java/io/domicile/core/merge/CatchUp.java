@@ -8,6 +8,7 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
@@ -71,6 +72,7 @@ public final class CatchUp {
             LoopScheduler scheduler,
             WorkQueue workQueue,
             RecordStore store,
+            Incarnations incarnations,
             Partitions partitions,
             Customers customers,
             Checkpointer checkpointer) {
@@ -86,7 +88,7 @@ public final class CatchUp {
         this.scheduler = scheduler;
         this.workQueue = workQueue;
         listResponder = new ListResponder(localShard, settings, scheduler, store);
-        repair = new Repair(localShard, clock, counters, partitions, customers, checkpointer);
+        repair = new Repair(localShard, clock, counters, incarnations, partitions, customers, checkpointer);
     }
 
     /** Asks a random reachable peer, since either may be the one that has the customer. */

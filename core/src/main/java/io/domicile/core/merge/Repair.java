@@ -8,12 +8,15 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Floors;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.Residence;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A merge or a gap can also need a customer that only damaged peers have at that sequence number. With one damaged
  * disk, the other replicas' stores and logs still hold every change, so this replica waits for them. If all of them
  * answer that they cannot advance it, waiting would block the log for ever. It then adopts the damaged peer's header.
+ * That makes its own records damaged, except in a recovery, whose operator has accepted the loss of the latest changes.
  */
 final class Repair {
     private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
@@ -47,6 +51,7 @@ final class Repair {
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
+    private final Incarnations incarnations;
     private final Partitions partitions;
     private final Customers customers;
     private final Checkpointer checkpointer;
@@ -57,12 +62,14 @@ final class Repair {
             LocalShard localShard,
             LocalClock clock,
             Counters counters,
+            Incarnations incarnations,
             Partitions partitions,
             Customers customers,
             Checkpointer checkpointer) {
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
+        this.incarnations = incarnations;
         this.partitions = partitions;
         this.customers = customers;
         this.checkpointer = checkpointer;
@@ -149,8 +156,28 @@ final class Repair {
             partition.requestCopy(digest, sequence);
         } else {
             adoptions.remove(digest);
-            partition.adoptDamagedHeader(digest, adoption.header());
+            adoptHeader(partition, digest, adoption.header());
         }
+    }
+
+    private void adoptHeader(Partition partition, Digest digest, CustomerHeader header) {
+        CustomerHeader local = customers.getHeader(digest);
+        boolean hasEarlierState = !customers.isDamaged(digest)
+                && local.getGeneration() == header.getGeneration()
+                && Customers.isResident(header)
+                && (Customers.isResident(local) || local.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED);
+        boolean isInRecovery = incarnations.findPlan(partition.getIndex()) != null;
+        if (!hasEarlierState || !isInRecovery) {
+            partition.adoptDamagedHeader(digest, header);
+            return;
+        }
+        CustomerHeader.Builder adopted = header.toBuilder();
+        if (header.getVersion()
+                >= Floors.forIncarnation(incarnations.getCurrent()).version()) {
+            // The other replicas have reconciled the customer, and may have served its newer state since.
+            adopted.getPlacementBuilder().setHasGap(!digest.isCatalog());
+        }
+        partition.rollBackRecords(digest, adopted.build());
     }
 
     private boolean areReplicasExhausted(Digest digest, Adoption adoption) {

@@ -240,8 +240,22 @@ public final class Customers {
         if (damage == null || header.getSequence() < damage.getBaseSequence()) {
             return false;
         }
-        Objects.requireNonNull(imports.get(digest)).records().add(damage.listMutationsAfter(header.getSequence()));
-        installImport(digest, getHeader(digest));
+        Placement marks = header.getPlacement();
+        for (Change change : damage.listChangesAfter(header.getSequence())) {
+            if (marks.hasIntactSequence()) {
+                if (LossMarks.acceptsOtherRecords(marks, change)) {
+                    return false;
+                }
+                marks = LossMarks.applyChange(marks, change);
+            } else if (change.getHeader().hasPlacement()) {
+                marks = change.getHeader().getPlacement();
+            }
+            Objects.requireNonNull(imports.get(digest)).records().add(change.getMutationsList());
+        }
+        CustomerHeader current = getHeader(digest);
+        Placement placement =
+                marks.hasIntactSequence() ? LossMarks.copyMarks(marks, current.getPlacement()) : current.getPlacement();
+        installImport(digest, current.toBuilder().setPlacement(placement).build());
         return true;
     }
 

@@ -1,7 +1,6 @@
 package io.domicile.core.partition;
 
 import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -66,11 +65,10 @@ public final class Damage {
         }
     }
 
-    /** Lists the mutations that follow {@code sequence}, which is at least {@link #getBaseSequence}. */
-    List<StoredRecord> listMutationsAfter(long sequence) {
+    /** Lists the changes that follow {@code sequence}, which is at least {@link #getBaseSequence}. */
+    List<Change> listChangesAfter(long sequence) {
         return retainedChanges.stream()
                 .filter(change -> change.getHeader().getSequence() > sequence)
-                .flatMap(change -> change.getMutationsList().stream())
                 .toList();
     }
 }

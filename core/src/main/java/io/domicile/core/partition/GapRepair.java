@@ -15,7 +15,7 @@ import java.util.SequencedCollection;
  *
  * <p>After the loss of two regions, a change can survive in the log of a customer's new home, while the end of the old
  * home's log with the release is lost. Every replica would hold that change for ever. One change in the old home's log
- * stands for all the lost ones.
+ * stands for all the lost ones, and sets the {@link LossMarks}.
  */
 final class GapRepair {
     private GapRepair() {}
@@ -36,7 +36,7 @@ final class GapRepair {
                     : createRelease(previous, first.home(), sequence);
             header = next.toBuilder()
                     .setSequence(sequence)
-                    .setPlacement(placement)
+                    .setPlacement(LossMarks.markLoss(previous, placement))
                     .setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
         } else {
             // The held changes would make a customer of a fragment of its records, so the repair supersedes them all.

@@ -49,9 +49,9 @@ final class HeldChanges {
     }
 
     /** Removes the customer's changes in sequence order for as long as {@code consumer} accepts them. */
-    void drain(Digest digest, Predicate<Change> consumer) {
+    void drain(Digest digest, Predicate<Held> consumer) {
         TreeSet<Held> changes = changesBySequence.getOrDefault(digest, new TreeSet<>(ORDER));
-        while (!changes.isEmpty() && consumer.test(changes.first().change())) {
+        while (!changes.isEmpty() && consumer.test(changes.first())) {
             Held held = changes.removeFirst();
             indexesByHome.get(held.home()).remove(held.index());
         }

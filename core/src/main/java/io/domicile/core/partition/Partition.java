@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.Leader;
@@ -15,6 +16,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -240,7 +242,7 @@ public final class Partition {
         } else if (customers.tryInstallRepair(digest, header)) {
             counters.count(Counter.CUSTOMERS_REPAIRED);
             counters.count(Counter.REPAIRS_ROLLED_FORWARD, header.getSequence() < previous.getSequence() ? 1 : 0);
-            handlePlacementChange(digest, previous, previous);
+            handlePlacementChange(digest, previous, customers.getHeader(digest));
             waitList.wake(digest);
         } else {
             customers.discardImport(digest);
@@ -253,6 +255,22 @@ public final class Partition {
         counters.count(Counter.DAMAGED_HEADERS_ADOPTED);
         customers.adoptDamagedHeader(digest, header);
         handlePlacementChange(digest, previous, header);
+        applyHeld(digest);
+    }
+
+    /** Advances the customer to {@code header}, which only damaged replicas have, and keeps its older, intact records. */
+    public void rollBackRecords(Digest digest, CustomerHeader header) {
+        CustomerHeader previous = customers.getHeader(digest);
+        CustomerHeader marked = header.toBuilder()
+                .setPlacement(LossMarks.markLoss(previous, header.getPlacement()))
+                .build();
+        customers.apply(ChangeView.copyOf(Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(marked)
+                .setLostChangeCount(header.getSequence() - previous.getSequence() - 1)
+                .build()));
+        handlePlacementChange(digest, previous, marked);
         applyHeld(digest);
     }
 
@@ -413,7 +431,7 @@ public final class Partition {
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {
         Digest digest = change.getDigest();
         boolean changesPlacement = change.getHeader().hasPlacement();
-        if (tryApply(change)) {
+        if (tryApply(change, group.getHome())) {
             applyHeld(digest);
         } else {
             counters.count(Counter.ENTRIES_HELD);
@@ -428,7 +446,7 @@ public final class Partition {
 
     private void applyHeld(Digest digest) {
         if (heldChanges.contains(digest)) {
-            heldChanges.drain(digest, change -> tryApply(ChangeView.copyOf(change)));
+            heldChanges.drain(digest, held -> tryApply(ChangeView.copyOf(held.change()), held.home()));
         }
         waitList.wake(digest);
     }
@@ -437,8 +455,8 @@ public final class Partition {
         return change.getHeader().getSequence() != previous.getSequence() + change.getLostChangeCount() + 1;
     }
 
-    /** Returns false if {@code change} must be held. */
-    private boolean tryApply(ChangeView change) {
+    /** Returns false if {@code change}, from the log of {@code home}, must be held. */
+    private boolean tryApply(ChangeView change, int home) {
         HeaderView previous = readStoredHeader(change);
         HeaderView header = change.getHeader();
         if (header.getSequence() <= previous.getSequence()) {
@@ -450,7 +468,12 @@ public final class Partition {
         }
         counters.count(Counter.ENTRIES_APPLIED);
         countWork();
-        if (header.hasPlacement()) {
+        // A recovery can commit discarded entries of the old home's log that have the sequence numbers of a lost
+        // release.
+        boolean followsLostRelease = home != previous.getPlacement().getHome() && !change.isClear();
+        if (followsLostRelease || previous.getPlacement().hasIntactSequence()) {
+            applyAfterLoss(change, previous.toMessage());
+        } else if (header.hasPlacement()) {
             customers.apply(change);
             handlePlacementChange(change.getDigest(), previous.toMessage(), header.toMessage());
         } else {
@@ -458,6 +481,19 @@ public final class Partition {
             customers.apply(change);
         }
         return true;
+    }
+
+    private void applyAfterLoss(ChangeView view, CustomerHeader previous) {
+        Change change = view.toMessage();
+        Digest digest = view.getDigest();
+        Placement marked = LossMarks.markLoss(previous, previous.getPlacement());
+        Placement placement = LossMarks.applyChange(marked, change);
+        view.getHeader().setPlacement(placement).setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
+        customers.apply(view);
+        if (LossMarks.acceptsOtherRecords(marked, change)) {
+            customers.getStore().markCustomerDamaged(digest);
+        }
+        handlePlacementChange(digest, previous, view.getHeader().toMessage());
     }
 
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {

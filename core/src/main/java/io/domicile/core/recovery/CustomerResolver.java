@@ -1,8 +1,8 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.move.Floors;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -187,11 +187,16 @@ final class CustomerResolver {
                     && record.location().equals(location)
                     && (move == null || Moves.isUndecided(move))
                     && !placement.getErased()
-                    && (!Customers.isResident(previous) || record.summary().getVersion() > previous.getVersion())) {
+                    && (!Customers.isResident(previous) || record.summary().getVersion() > getIntactVersionBound())) {
                 return record;
             }
         }
         return null;
+    }
+
+    /** A complete copy abroad is better than records of the same version that lack some changes. */
+    private long getIntactVersionBound() {
+        return previous.getVersion() - (placement.hasIntactSequence() ? 1 : 0);
     }
 
     /** Decides every move from here by what its destination has. Returns whether it had to revoke a commit. */
@@ -331,6 +336,7 @@ final class CustomerResolver {
 
     private void removeRecords(int generation) {
         change.setClear(true).getHeaderBuilder().setGeneration(generation);
+        placement.clearIntactSequence().clearHasGap();
     }
 
     /** Returns the last committed move to this jurisdiction before {@code attempt}, or 0. */

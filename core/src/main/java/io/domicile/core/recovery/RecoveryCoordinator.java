@@ -57,7 +57,7 @@ public final class RecoveryCoordinator {
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final Set<String> lostCustomers = new LinkedHashSet<>();
     private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
-    private final Set<String> customersWithGaps = new LinkedHashSet<>();
+    private final MarkedCustomers markedCustomers;
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
@@ -91,6 +91,7 @@ public final class RecoveryCoordinator {
         this.partitions = partitions;
         this.customers = customers;
         this.border = border;
+        markedCustomers = new MarkedCustomers(localShard);
         writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
         planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
         responder = new InventoryResponder(
@@ -171,7 +172,7 @@ public final class RecoveryCoordinator {
         earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
         lostCustomers.clear();
         unrepeatedErasures.clear();
-        customersWithGaps.clear();
+        markedCustomers.clearLists();
         surveyedJurisdictions.clear();
         reconciliations.clear();
         for (RaftGroup group : partitions.getGroups()) {
@@ -245,6 +246,10 @@ public final class RecoveryCoordinator {
         planExecutor.advancePlans();
     }
 
+    public MarkedCustomers getMarkedCustomers() {
+        return markedCustomers;
+    }
+
     public RecoveryStatus getStatus() {
         Set<String> awaited = new TreeSet<>();
         reconciliations.values().forEach(each -> awaited.addAll(each.listAwaitedJurisdictions()));
@@ -262,7 +267,8 @@ public final class RecoveryCoordinator {
                 .addAllWaitingFor(awaited)
                 .addAllLostCustomers(lostCustomers)
                 .addAllUnrepeatedErasures(unrepeatedErasures)
-                .addAllCustomersWithGaps(customersWithGaps)
+                .addAllCustomersWithGaps(markedCustomers.getCustomersWithGaps())
+                .addAllRolledBackCustomers(markedCustomers.getRolledBackCustomers())
                 .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
                 .setNewestWriteMillis(incarnations.getNewestWriteMillis())
                 .build();
@@ -319,10 +325,7 @@ public final class RecoveryCoordinator {
 
     private void reportGap(Digest digest) {
         counters.count(Counter.GAPS_REPAIRED);
-        LOG.warn("{}: the history of customer {} has a gap; check its records", localShard, digest);
-        if (customersWithGaps.size() < Limits.MAX_LISTED_MOVES) {
-            customersWithGaps.add(digest.toString());
-        }
+        LOG.warn("{}: closes a gap in the history of customer {}", localShard, digest);
     }
 
     private void reportLoss(String customer) {

@@ -69,6 +69,7 @@ public final class RecoveryProcedure {
     private final Set<String> lostCustomers = new TreeSet<>();
     private final Set<String> unrepeatedErasures = new TreeSet<>();
     private final Set<String> customersWithGaps = new TreeSet<>();
+    private final Set<String> rolledBackCustomers = new TreeSet<>();
     private final Set<Topology.User> revokedUsers = new LinkedHashSet<>();
     private final Map<Integer, RecoveryPlan> plansByPartition = new TreeMap<>();
     private List<Integer> previousUncoveredPartitions = List.of();
@@ -170,7 +171,11 @@ public final class RecoveryProcedure {
                 .sum();
         statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
         statuses.forEach(status -> unrepeatedErasures.addAll(status.getUnrepeatedErasuresList()));
+        // A later step can erase such a customer, and all three replicas list it.
+        customersWithGaps.clear();
         statuses.forEach(status -> customersWithGaps.addAll(status.getCustomersWithGapsList()));
+        statuses.forEach(status -> rolledBackCustomers.addAll(status.getRolledBackCustomersList()));
+        rolledBackCustomers.removeAll(customersWithGaps);
         return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
                 ? null
                 : createOrder(reports);
@@ -202,9 +207,14 @@ public final class RecoveryProcedure {
         return List.copyOf(unrepeatedErasures);
     }
 
-    /** Lists the digests of the customers who have lost earlier changes, and may have kept later ones. */
+    /** Lists the digests of the customers who have lost earlier writes and kept later ones. They are refused. */
     public List<String> listCustomersWithGaps() {
         return List.copyOf(customersWithGaps);
+    }
+
+    /** Lists the digests of the customers who are served from an intact copy that is older than their header. */
+    public List<String> listRolledBackCustomers() {
+        return List.copyOf(rolledBackCustomers);
     }
 
     /** Returns how many customers the surviving disks held, and the run has erased again. */

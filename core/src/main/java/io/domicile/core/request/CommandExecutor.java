@@ -6,6 +6,7 @@ import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.LossMarks;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -140,6 +141,12 @@ public final class CommandExecutor {
         } else if (request.hasRestoreRecords() && store.isCustomerDamaged(customer.getDigest())) {
             // It waits until every other replica has said whether it can repair the customer.
             return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);
+        } else if (customer.getPlacement().getHasGap() && !acceptsGap(request.toMessage())) {
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
+            responses.sendResponse(responder, request.getCallId(), Failures.describeGap());
+        } else if (resident && LossMarks.needsAcceptance(customer.getPlacement())) {
+            acceptRollback(customer);
+            return false;
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
@@ -177,6 +184,20 @@ public final class CommandExecutor {
             return false;
         }
         return true;
+    }
+
+    private static boolean acceptsGap(Request request) {
+        return !Requests.needsIntactRecords(request) || request.getScan().getAllowsGap();
+    }
+
+    /** Separates the writes that were evaluated on the lost state from those that follow. The request waits for it. */
+    private static void acceptRollback(OwnedCustomer customer) {
+        if (customer.getLeader().isServing()) {
+            Placement placement = customer.getPlacement();
+            Change.Builder change = customer.createChange().setAcceptedSequence(placement.getIntactSequence());
+            change.getHeaderBuilder().setPlacement(placement.toBuilder().clearIntactSequence());
+            customer.propose(change, Completion.IGNORE);
+        }
     }
 
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {

@@ -31,6 +31,13 @@ final class Failures {
         return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
     }
 
+    static Response.Builder describeGap() {
+        return create(
+                FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                "a recovery lost earlier writes of the customer and kept later ones; an operator must run"
+                        + " 'export --include-gaps', correct the records, and run 'customer restore'");
+    }
+
     /** Says why a customer who is not resident cannot be served. Only the issuer knows that an id is unused. */
     static Response.Builder describeAbsence(CustomerHeader header, String issuer, String localJurisdiction) {
         Placement placement = header.getPlacement();

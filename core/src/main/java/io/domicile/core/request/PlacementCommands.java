@@ -3,11 +3,11 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.move.Floors;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
@@ -27,6 +27,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -112,17 +113,30 @@ final class PlacementCommands {
 
     /** Replaces all records in one change, and aborts a move that may have copied the damaged ones. */
     Response.Builder restoreRecords(OwnedCustomer customer, RestoreRecords command, Change.Builder change) {
-        if (!customer.hasLostRecords()) {
+        if (!customer.hasLostRecords() && !customer.getPlacement().getHasGap()) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_CONDITION_FAILED,
                     "the customer's records are not known to be damaged, so they were not replaced");
+        }
+        List<StoredRecord> results = customer.listStoredResults(Limits.MAX_TRANSACTION_BYTES);
+        if (results == null) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_TOO_LARGE,
+                    "the stored results of the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES
+                            + " bytes; repeat the restore when they have expired");
         }
         counters.count(Counter.CUSTOMERS_RESTORED);
         long version = change.getHeader().getVersion() + 1;
         Placement placement = customer.getPlacement().toBuilder()
                 .setEpoch(customer.getPlacement().getEpoch() + 1)
+                .clearIntactSequence()
+                .clearHasGap()
                 .build();
-        change.setClear(true).getHeaderBuilder().setVersion(version).setPlacement(placement);
+        change.setClear(true)
+                .addAllMutations(results)
+                .getHeaderBuilder()
+                .setVersion(version)
+                .setPlacement(placement);
         command.getOperationsList()
                 .forEach(put -> change.addMutations(StoredRecord.newBuilder()
                         .setKey(put.getKey())

@@ -381,15 +381,9 @@ public final class RequestHandler {
             }
         }
 
-        /** An erasure, the status of one, and a restore need no records. */
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
-            Request message = request.toMessage();
-            return !Requests.isErase(message)
-                    && !message.hasRestoreRecords()
-                    && !message.hasGetMove()
-                    && !message.hasLocate()
-                    && !message.hasProbe();
+            return Requests.needsIntactRecords(request.toMessage());
         }
 
         @Override

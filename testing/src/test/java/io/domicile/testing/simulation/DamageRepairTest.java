@@ -19,6 +19,7 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -261,6 +262,46 @@ class DamageRepairTest {
                     .isOne();
             assertThat(script.call(EU, script.createGet("large")).getFailure().getDetail())
                     .contains("damaged on every replica");
+        });
+    }
+
+    /** {@code eu-1} has the newest state, but damaged; {@code eu-2} has an older copy, and {@code eu-3} is empty. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryKeepsIntactCopyThatIsOlderThanDamagedOne(boolean hasTwoCopies) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            storeValue(script);
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            List<SimulatedDisk.Snapshot> snapshots = nodes.stream()
+                    .map(node -> node.getDevice().disk.takeSnapshot())
+                    .toList();
+            script.write(EU, "key", "lost");
+            storeValue(script);
+            storeValue(script);
+            nodes.forEach(node -> node.holdDown(true));
+            nodes.getFirst().getDevice().corruptRecords(script.customer);
+            for (int region = 1; region < nodes.size(); region++) {
+                nodes.get(region).getDevice().disk.restoreSnapshot(snapshots.get(region));
+                nodes.get(region).markUntrusted();
+            }
+            if (!hasTwoCopies) {
+                nodes.getLast().replaceDevice(true);
+            }
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            nodes.forEach(SimulatedNode::release);
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(script.cluster.getRecoveryOperator(EU).listReports())
+                    .flatMap(report -> report.status().getRecovery().getRolledBackCustomersList())
+                    .containsOnly(script.customer.digest().toString());
+            script.write(EU, "key", "new");
+            script.runForMillis(1_000);
+            for (SimulatedNode node : nodes) {
+                assertThat(readReplica(script, node, "key")).isEqualTo("new");
+                assertThat(readReplica(script, node, "large")).isEqualTo(VALUE);
+            }
         });
     }
 

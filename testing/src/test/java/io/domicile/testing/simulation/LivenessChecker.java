@@ -91,11 +91,35 @@ final class LivenessChecker {
         expectFromEveryClient(false);
     }
 
+    /** Exports each customer whom a recovery has left with a gap, and restores it from that export, as an operator would. */
+    void restoreCustomersWithGaps() {
+        for (Customer customer : customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            int owner = tracker.getOwner();
+            CustomerHeader header = owner == TrackedMove.NOWHERE ? null : tracker.getLatestHeader(owner);
+            if (header != null && header.getPlacement().getHasGap()) {
+                Request.Builder export = createFullScan(customer).get().toBuilder();
+                export.getScanBuilder().setAllowsGap(true);
+                expectResponse(
+                        cluster.listClients(owner).getFirst(),
+                        customer,
+                        RecoveredHistory.createRestore(customer, awaitRecords(customer, export.build())),
+                        _ -> !tracker.getLatestHeader(owner).getPlacement().getHasGap());
+                awaitExpectations();
+                cluster.environment.addCount("gaps_restored", 1);
+            }
+        }
+    }
+
     /** Returns all records of a resident customer, as a client reads them. */
     List<StoredRecord> awaitRecords(Customer customer) {
+        return awaitRecords(customer, createFullScan(customer).get());
+    }
+
+    private List<StoredRecord> awaitRecords(Customer customer, Request scan) {
         List<StoredRecord> records = new ArrayList<>();
         int owner = cluster.monitor.getTracker(customer).getOwner();
-        expectResponse(cluster.listClients(owner).getFirst(), customer, createFullScan(customer), response -> {
+        expectResponse(cluster.listClients(owner).getFirst(), customer, scan, response -> {
             records.addAll(response.getScan().getRecordsList());
             return response.hasScan();
         });

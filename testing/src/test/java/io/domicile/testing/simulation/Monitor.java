@@ -34,6 +34,7 @@ final class Monitor {
 
     final ResidencyChecker residency;
     final LeaderChecker leaders = new LeaderChecker();
+    final RecoveredHistory recoveredHistory = new RecoveredHistory();
     private final Environment environment;
     final List<Customer> customers;
     private final ReceiptChecker receipts;
@@ -111,6 +112,10 @@ final class Monitor {
     }
 
     void observeHeader(Machine machine, String shardName, Digest digest, CustomerHeader header) {
+        require(
+                !header.getPlacement().hasIntactSequence() || allowsSequenceGaps(machine.jurisdiction),
+                Invariant.RECOVERY,
+                () -> machine + " marks changes of " + digest + " as lost without a disaster");
         if (!digest.isCatalog() && !digestsWithoutCustomer.contains(digest)) {
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }

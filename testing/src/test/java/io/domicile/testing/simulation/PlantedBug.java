@@ -172,7 +172,7 @@ enum PlantedBug {
             "reconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
     RECOVERY_REPEATS_VERSIONS(
-            "core.move.Floors", "header.setVersion(Math.max(header.getVersion(), version));", "", Invariant.RECOVERY),
+            "core.runtime.Floors", "header.setVersion(Math.max(header.getVersion(), version));", "", Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
             "core.partition.Export",
             "record.getExpiresAtMillis() <= header.getWatermarkMillis()",

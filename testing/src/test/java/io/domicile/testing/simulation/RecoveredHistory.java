@@ -1,25 +1,72 @@
 package io.domicile.testing.simulation;
 
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Starts a new history for a customer whose earlier one a recovery has cut short. */
+/** Checks the records of a customer whose history a recovery has cut short, and starts a new history from them. */
 final class RecoveredHistory {
-    private RecoveredHistory() {}
+    private final Map<Digest, LoggedWrites> writesByDigest = new HashMap<>();
+
+    void observeLogRecord(ByteString encoded) {
+        LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
+        Change change = Slice.copyOf(record.getEntry().getEntry())
+                .parseMessage(Entry.parser())
+                .getChange();
+        Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
+        if (change.getMutationsCount() > 0 && !digest.isCatalog()) {
+            getWrites(digest).addChange(change);
+        }
+    }
+
+    /** Requires that {@code records} are the result of the customer's writes, less the last ones before each recovery. */
+    void checkRecords(Customer customer, List<StoredRecord> records) {
+        Environment.require(
+                getWrites(customer.digest()).canProduce(records),
+                Invariant.RECOVERY,
+                () -> customer + " has records that no prefix of its writes produces, with versions "
+                        + records.stream()
+                                .map(StoredRecord::getVersion)
+                                .sorted()
+                                .toList());
+    }
+
+    static Request createRestore(Customer customer, List<StoredRecord> records) {
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder().setCustomerId(customer.id());
+        records.forEach(record -> restore.addOperationsBuilder()
+                .setType(OperationType.OPERATION_TYPE_PUT)
+                .setKey(record.getKey())
+                .setValue(record.getValue()));
+        return customer.createRequest().setRestoreRecords(restore).build();
+    }
+
+    private LoggedWrites getWrites(Digest digest) {
+        return writesByDigest.computeIfAbsent(digest, _ -> new LoggedWrites());
+    }
 
     /** Replaces the customer's recorded calls by a creation and the writes that would have made {@code records}. */
-    static void beginHistory(Recorder recorder, Customer customer, List<StoredRecord> records) {
+    void beginHistory(Recorder recorder, Customer customer, List<StoredRecord> records) {
+        checkRecords(customer, records);
         recorder.getHistory().removeIf(call -> call.customerId().equals(customer.id()));
         recorder.recordAssumedCall(
                 customer,

@@ -83,6 +83,7 @@ final class SimulatedShard implements Network {
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 record -> {
                     monitor.leaders.observeLogRecord(machine, record);
+                    monitor.recoveredHistory.observeLogRecord(record);
                     cluster.membershipChecker.checkLogRecord(machine, record);
                 });
         String shardName = machine + "/" + index;

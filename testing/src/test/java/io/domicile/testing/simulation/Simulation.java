@@ -123,6 +123,7 @@ final class Simulation {
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
     private void runAfterRecovery(Cluster cluster, Workload workload, FaultInjector faults, LivenessChecker liveness) {
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: a new history after the recovery");
+        liveness.restoreCustomersWithGaps();
         faults.expireAttempts();
         liveness.awaitService();
         liveness.awaitEqualReplicas();
@@ -131,7 +132,7 @@ final class Simulation {
         for (Customer customer : cluster.monitor.customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);
             if (tracker.hasLostHistory() && tracker.getOwner() != TrackedMove.NOWHERE) {
-                RecoveredHistory.beginHistory(recorder, customer, liveness.awaitRecords(customer));
+                cluster.monitor.recoveredHistory.beginHistory(recorder, customer, liveness.awaitRecords(customer));
                 tracker.resumeTracking();
                 workload.getGenerator(customer).forgetCalls();
                 environment.addCount("histories_after_recovery", 1);

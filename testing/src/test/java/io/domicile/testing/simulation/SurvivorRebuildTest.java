@@ -4,11 +4,19 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.disk.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -164,14 +172,17 @@ class SurvivorRebuildTest {
     /** The survivor has a write in the log of the new home, but not the end of the old home's log. */
     @ParameterizedTest
     @CsvSource({"0, false", "3, false", "0, true", "3, true"})
-    void servesCustomerWhoseRehomeWasLost(int lostWriteCount, boolean restartsSurvivor) {
+    void refusesCustomerWhoseRehomeWasLostUntilItIsRestored(int lostWriteCount, boolean restartsSurvivor) {
         FaultScript.run(script -> {
             cutOffSurvivorFromFirstRegion(script);
             for (int index = 0; index < lostWriteCount; index++) {
                 script.write(EU, "lost", "value");
             }
             script.call(EU, script.createRehome(1));
-            script.write(EU, "key", "after re-home");
+            Request keyedWrite = script.createPut("key", "after re-home").toBuilder()
+                    .setIdempotencyKey(ByteString.copyFromUtf8("payment"))
+                    .build();
+            TransactionResult firstResult = script.call(EU, keyedWrite).getTransaction();
             recoverWithHeldChange(script, restartsSurvivor);
 
             // A rebuilt replica can win an election before the survivor has reconciled the group.
@@ -181,11 +192,72 @@ class SurvivorRebuildTest {
                     .containsExactlyInAnyOrder(0L, 0L, 1L);
             assertThat(nodes)
                     .flatMap(node -> node.findShard(0).getStatus().getRecovery().getCustomersWithGapsList())
-                    .containsExactly(script.customer.digest().toString());
+                    .containsOnly(script.customer.digest().toString());
+            nodes.forEach(node -> node.crash(true));
+            script.waitUntilSettled();
+            Request move = script.customer
+                    .createRequest()
+                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
+                    .build();
+            assertThat(List.of(
+                            script.createGet("key"),
+                            script.createPut("key", "refused"),
+                            createScan(script, false),
+                            script.createRehome(2),
+                            move))
+                    .map(request -> script.call(EU, request).getFailure().getCode())
+                    .containsOnly(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+
+            List<StoredRecord> exported =
+                    script.call(EU, createScan(script, true)).getScan().getRecordsList();
+            assertThat(script.call(EU, RecoveredHistory.createRestore(script.customer, exported))
+                            .hasPlacement())
+                    .isTrue();
+
             assertThat(script.read(EU, "key")).isEqualTo("after re-home");
             script.write(EU, "key", "new");
+            assertThat(script.call(EU, keyedWrite).getTransaction()).isEqualTo(firstResult);
             script.getNode(EU, 2).holdDown(true);
             assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    /** A second re-home survives too, with a placement from before the recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesOnlyPrefixOfWritesAfterLostRehome(boolean writesAfterRehome) {
+        FaultScript.run(script -> {
+            cutOffSurvivorFromFirstRegion(script);
+            script.write(EU, "lost", "value");
+            script.call(EU, script.createRehome(1));
+            Machine survivor = script.getNode(EU, 2).machine;
+            script.cutLinks((from, _) -> from == survivor);
+            if (writesAfterRehome) {
+                script.write(EU, "key", "after re-home");
+            }
+            script.call(EU, script.createRehome(1));
+            script.runForMillis(100);
+            recoverWithHeldChange(script, false);
+
+            Response scan = script.call(EU, createScan(script, false));
+
+            script.cluster.monitor.recoveredHistory.checkRecords(
+                    script.customer, scan.getScan().getRecordsList());
+            if (writesAfterRehome) {
+                assertThat(scan.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+                Response erasure = script.call(
+                        EU,
+                        script.customer
+                                .createRequest()
+                                .setStartMove(StartMove.getDefaultInstance())
+                                .build());
+                script.waitForMoveReport(
+                        EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            } else {
+                assertThat(script.read(EU, "key")).isEqualTo("old");
+                script.write(EU, "key", "new");
+                assertThat(script.read(EU, "key")).isEqualTo("new");
+            }
         });
     }
 
@@ -208,6 +280,13 @@ class SurvivorRebuildTest {
             script.waitForMoveReport(US, attempt, MoveState.MOVE_STATE_DONE);
             assertThat(script.read(EU, "document/0")).hasSize(400);
         });
+    }
+
+    private static Request createScan(FaultScript script, boolean allowsGap) {
+        return script.customer
+                .createRequest()
+                .setScan(Scan.newBuilder().setLimit(10).setAllowsGap(allowsGap))
+                .build();
     }
 
     private static void cutOffSurvivorFromFirstRegion(FaultScript script) {

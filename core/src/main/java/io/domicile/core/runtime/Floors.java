@@ -1,4 +1,4 @@
-package io.domicile.core.move;
+package io.domicile.core.runtime;
 
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;

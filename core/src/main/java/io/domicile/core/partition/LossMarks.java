@@ -1,0 +1,60 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
+
+/**
+ * The marks of a customer whose header has advanced past changes that a recovery could not find.
+ *
+ * <p>With {@code intact_sequence} alone, the records are an earlier state, which the leader accepts by a change before it
+ * serves them. A write that is applied before that acceptance was evaluated on the lost state, and sets {@code has_gap}.
+ * Logged changes can predate the marks, so each replica derives them when it applies a change.
+ */
+public final class LossMarks {
+    private LossMarks() {}
+
+    public static boolean needsAcceptance(Placement placement) {
+        return placement.hasIntactSequence() && !placement.getHasGap();
+    }
+
+    /** Returns {@code next} with the marks for keeping the records of {@code previous}. */
+    static Placement markLoss(CustomerHeader previous, Placement next) {
+        Placement marks = previous.getPlacement();
+        return next.toBuilder()
+                .setIntactSequence(marks.hasIntactSequence() ? marks.getIntactSequence() : previous.getSequence())
+                .setHasGap(marks.getHasGap() || next.getHasGap())
+                .build();
+    }
+
+    /** Returns the placement after {@code change}, where {@code previous} has an {@code intact_sequence}. */
+    static Placement applyChange(Placement previous, Change change) {
+        Placement next = change.getHeader().hasPlacement() ? change.getHeader().getPlacement() : previous;
+        if (change.getClear() || change.hasAcceptedSequence()) {
+            return copyMarks(Placement.getDefaultInstance(), next);
+        }
+        // The catalog's records are independent of each other, and no command could restore them.
+        boolean createsGap = !new Digest(change.getDigestHigh(), change.getDigestLow()).isCatalog()
+                && change.getMutationsList().stream()
+                        .anyMatch(each -> !each.getKey().startsWith(SystemKeys.FIRST));
+        return copyMarks(previous, next).toBuilder()
+                .setHasGap(previous.getHasGap() || createsGap)
+                .build();
+    }
+
+    /** Returns whether {@code change} accepts other records than those of a replica that has {@code previous}. */
+    static boolean acceptsOtherRecords(Placement previous, Change change) {
+        return change.hasAcceptedSequence()
+                && (previous.getHasGap() || previous.getIntactSequence() != change.getAcceptedSequence());
+    }
+
+    static Placement copyMarks(Placement source, Placement target) {
+        Placement.Builder result = target.toBuilder().clearIntactSequence().setHasGap(source.getHasGap());
+        if (source.hasIntactSequence()) {
+            result.setIntactSequence(source.getIntactSequence());
+        }
+        return result.build();
+    }
+}
