@@ -34,7 +34,7 @@ public final class MapRanges {
         return getIncarnation(map) * NODE_IDS_PER_INCARNATION;
     }
 
-    private static int getIncarnation(Topology.Jurisdiction map) {
+    public static int getIncarnation(Topology.Jurisdiction map) {
         return (int) (map.version() / VERSIONS_PER_INCARNATION);
     }
 }

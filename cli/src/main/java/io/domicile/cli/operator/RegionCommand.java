@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,12 +97,53 @@ public final class RegionCommand {
             for (Path path : requireNonNullElse(auditLogs, List.<Path>of())) {
                 evidence.readAuditLogs(path);
             }
-            RegionRecovery.Result result =
-                    new RegionRecovery(router, console, location).recoverRegions(acceptsDataLoss, evidence);
-            console.printResult(result, result::formatText);
+            RegionRecovery recovery = new RegionRecovery(router, console, location);
+            RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence);
+            RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
+                    ? recordInterruptedRecovery(router, recovery).orElse(result)
+                    : result;
+            console.printResult(reported, reported::formatText);
             if (result.incarnation() > 0) {
                 recordRecovery(router, result);
             }
+            if (reported.incarnation() > 0) {
+                saveMap(router, connection, reported.jurisdiction());
+            }
+        }
+    }
+
+    /** Returns the last recovery if the history lacked it. The history keeps the first entry for each recovery. */
+    private Optional<RegionRecovery.Result> recordInterruptedRecovery(Router router, RegionRecovery recovery) {
+        RegionRecovery.Result last = recovery.readLastRecovery();
+        if (last.incarnation() == 0) {
+            return Optional.empty();
+        }
+        long recordedCount = countRecordedRecoveries(router, last.jurisdiction());
+        recordRecovery(router, last);
+        if (countRecordedRecoveries(router, last.jurisdiction()) == recordedCount) {
+            return Optional.empty();
+        }
+        console.printProgress(last.possibleLoss());
+        return Optional.of(last);
+    }
+
+    private static long countRecordedRecoveries(Router router, String jurisdiction) {
+        return router
+                .getAdminClient(jurisdiction)
+                .executeRequest(new AdminRequest.ReadHistory(), AdminRequest.History.class)
+                .entries()
+                .stream()
+                .filter(entry -> entry.action().equals("recover"))
+                .count();
+    }
+
+    /** The map's version shows the incarnation to a later recovery from the same copies. */
+    private void saveMap(Router router, ConnectionOptions connection, String jurisdiction) {
+        try {
+            connection.saveTopology(
+                    router.getAdminClient(jurisdiction).executeRequest(new AdminRequest.ReadMap(), Topology.class));
+        } catch (CommandException | IOException e) {
+            console.printProgress("warning: cluster.json lacks the map of this recovery: " + e.getMessage());
         }
     }
 

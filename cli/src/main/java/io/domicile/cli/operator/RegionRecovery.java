@@ -113,6 +113,31 @@ final class RegionRecovery {
         }
     }
 
+    /** Returns the outcome of the last recovery of a serving jurisdiction. Its incarnation is 0 if there was none. */
+    Result readLastRecovery() {
+        List<ShardReport> answers = router.getClient(jurisdiction).asBlocking().getShardReports();
+        List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(router.getTopology(), answers);
+        RecoveryProcedure run = RecoveryProcedure.readFinishedRun(reports);
+        boolean hasAllLists = reports.size() == answers.size()
+                && reports.stream()
+                        .allMatch(report -> report.status().getRecovery().getStarted());
+        return new Result(
+                jurisdiction,
+                false,
+                List.of(),
+                "An earlier run was interrupted, and the nodes have finished it."
+                        + (hasAllLists ? "" : " A node is down or has restarted, so its log may name more customers."),
+                null,
+                run.getIncarnation(),
+                0,
+                run.getReerasedCustomerCount(),
+                run.listLostCustomers(),
+                List.of(),
+                run.listUnrepeatedErasures(),
+                run.listCustomersWithGaps(),
+                run.listRolledBackCustomers());
+    }
+
     private Result previewOrRecover(boolean acceptsDataLoss, RecoveryEvidence evidence) {
         // A restored node may give the client a map that lacks the nodes that were added later.
         router.getClient(jurisdiction).updateTopology(router.getTopology());
@@ -148,14 +173,15 @@ final class RegionRecovery {
                 .map(RecoveryProcedure.Report::nodeName)
                 .distinct()
                 .toList();
-        String newestWriteAt = RecoveryProcedure.findNewestWriteTime(reports)
+        String newestWriteAt = RecoveryProcedure.findNewestWriteTime(router.getTopology(), reports)
                 .map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString())
                 .orElse(null);
         String possibleLoss = describePossibleLoss(nodeNames, erased.size())
                 + describeRemovedHolders(reports)
                 + (newestWriteAt == null
-                        ? "\nNo disk states the time of its newest write."
-                        : "\nThe newest surviving write is from " + newestWriteAt + ".");
+                        ? "\nThe disks do not state the time of the newest surviving write."
+                        : "\nIn the partition that has lost most, the newest surviving write is from " + newestWriteAt
+                                + ".");
         if (!acceptsDataLoss) {
             return new Result(
                     jurisdiction,

@@ -255,7 +255,8 @@ public final class Customers {
         CustomerHeader current = getHeader(digest);
         Placement placement =
                 marks.hasIntactSequence() ? LossMarks.copyMarks(marks, current.getPlacement()) : current.getPlacement();
-        installImport(digest, current.toBuilder().setPlacement(placement).build());
+        CustomerHeader repaired = current.toBuilder().setPlacement(placement).build();
+        installImport(digest, repaired);
         return true;
     }
 

@@ -294,7 +294,7 @@ final class CustomerResolver {
                 .clearHintJurisdiction()
                 .clearStream()
                 .clearNextChunk();
-        Floors.forIncarnation(incarnation).raiseCounters(change.getHeaderBuilder(), placement);
+        Floors.forIncarnation(incarnation).raiseCounters(change.getHeaderBuilder(), placement, wallMillis);
         return outcome;
     }
 

@@ -19,8 +19,9 @@ import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -40,6 +41,8 @@ final class InventoryResponder {
 
     private static final int CHUNKS_PER_REPLY_DIVISOR = 16;
 
+    private record QueryKey(long queryId, RaftGroup group) {}
+
     private record PendingQuery(
             BorderMessage message,
             Partition partition,
@@ -55,7 +58,9 @@ final class InventoryResponder {
     private final Customers customers;
     private final Border border;
     private final Predicate<RaftGroup> hasAllCustomers;
-    private final ArrayDeque<PendingQuery> queries = new ArrayDeque<>();
+
+    /** A repeated query replaces the earlier one, and keeps its position. */
+    private final LinkedHashMap<QueryKey, PendingQuery> queries = new LinkedHashMap<>();
 
     /** {@code hasAllCustomers} is false for a group that is itself recovering, until its leader has merged its peers. */
     InventoryResponder(
@@ -84,27 +89,32 @@ final class InventoryResponder {
         Partition partition = partitions.find(Border.getDigest(message));
         for (RaftGroup group : partition == null ? List.<RaftGroup>of() : partition.getGroups()) {
             Leader leader = group.getLeader();
-            if (partition != null && leader != null && queries.size() < MAX_PENDING_QUERIES) {
+            QueryKey key = new QueryKey(message.getInventoryQuery().getQueryId(), group);
+            if (partition != null
+                    && leader != null
+                    && (queries.size() < MAX_PENDING_QUERIES || queries.containsKey(key))) {
                 long lastIndex = group.getLastIndex();
-                queries.add(new PendingQuery(message, partition, group, leader, lastIndex, clock.getNowMillis()));
+                queries.put(key, new PendingQuery(message, partition, group, leader, lastIndex, clock.getNowMillis()));
             }
         }
     }
 
     /** Answers at most one query, so that a recovery abroad takes a bounded share of the shard's time. */
     void tick() {
-        PendingQuery query = queries.poll();
-        if (query == null
-                || !query.leader().equals(query.group().getLeader())
-                || clock.getNowMillis() > query.arrivalMillis() + QUERY_TIMEOUT_MILLIS) {
-            return;
-        }
-        if (query.leader().isConfirmedAfter(query.arrivalMillis())
-                && query.partition().getAppliedIndex(query.group()) >= query.index()
-                && hasAllCustomers.test(query.group())) {
-            border.sendReply(query.message(), BorderMessage.newBuilder().setInventoryReply(createReply(query)));
-        } else {
-            queries.add(query);
+        for (int remainingCount = queries.size(); remainingCount > 0; remainingCount--) {
+            Map.Entry<QueryKey, PendingQuery> next = queries.pollFirstEntry();
+            PendingQuery query = next.getValue();
+            if (!query.leader().equals(query.group().getLeader())
+                    || clock.getNowMillis() > query.arrivalMillis() + QUERY_TIMEOUT_MILLIS) {
+                continue;
+            }
+            if (query.leader().isConfirmedAfter(query.arrivalMillis())
+                    && query.partition().getAppliedIndex(query.group()) >= query.index()
+                    && hasAllCustomers.test(query.group())) {
+                border.sendReply(query.message(), BorderMessage.newBuilder().setInventoryReply(createReply(query)));
+                return;
+            }
+            queries.put(next.getKey(), query);
         }
     }
 

@@ -108,6 +108,16 @@ final class PartitionSurvey {
                                                 > listed.getLast().id()));
     }
 
+    /** Returns the time up to which the newest replica has the writes, or 0. */
+    long getNewestWriteMillis() {
+        return copies.stream()
+                .filter(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable))
+                .map(copy -> copy.report.status().getRecovery())
+                .mapToLong(status -> status.getLaggingWriteMillisOrDefault(partition, status.getNewestWriteMillis()))
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether no node has any state of one of the groups. */
     boolean hasEmptyGroup() {
         return (copies.isEmpty() && silentNodeIds.isEmpty())

@@ -271,6 +271,7 @@ public final class RecoveryCoordinator {
                 .addAllRolledBackCustomers(markedCustomers.getRolledBackCustomers())
                 .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
                 .setNewestWriteMillis(incarnations.getNewestWriteMillis())
+                .putAllLaggingWriteMillis(incarnations.getLaggingWriteMillis())
                 .build();
     }
 

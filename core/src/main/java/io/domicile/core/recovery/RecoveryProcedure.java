@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,12 +109,13 @@ public final class RecoveryProcedure {
                 .toList();
     }
 
-    /** Returns the time of the newest write on any of the disks, unless only an earlier version wrote them. */
-    public static Optional<Instant> findNewestWriteTime(List<Report> reports) {
-        return reports.stream()
-                .map(report -> report.status().getRecovery().getNewestWriteMillis())
+    /** Returns the time of the newest surviving write in the partition that has lost most, unless no disk states it. */
+    public static Optional<Instant> findNewestWriteTime(Topology topology, List<Report> reports) {
+        return PartitionSurvey.surveyPartitions(topology, reports).stream()
+                .filter(survey -> survey.needsPlan() && survey.getPartition() != topology.getCatalogPartition())
+                .map(PartitionSurvey::getNewestWriteMillis)
+                .min(Long::compare)
                 .filter(millis -> millis > 0)
-                .max(Long::compare)
                 .map(Instant::ofEpochMilli);
     }
 
@@ -155,7 +158,7 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
-            incarnation = selectIncarnation(statuses);
+            incarnation = selectIncarnation(topology, statuses);
             planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation)));
             lostDisks = LostDisks.listLostDisks(map, reports);
         }
@@ -166,6 +169,24 @@ public final class RecoveryProcedure {
             return createOrder(reports);
         }
         requireOrderCoversLosses(reports);
+        collectOutcome(statuses);
+        return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
+                ? null
+                : createOrder(reports);
+    }
+
+    /** Returns the outcome of the last recovery, as far as the processes of {@code reports} remember it. */
+    public static RecoveryProcedure readFinishedRun(List<Report> reports) {
+        RecoveryProcedure run = new RecoveryProcedure(List.of(), List.of());
+        List<RecoveryStatus> statuses =
+                reports.stream().map(report -> report.status().getRecovery()).toList();
+        run.incarnation =
+                statuses.stream().mapToInt(RecoveryStatus::getIncarnation).max().orElse(0);
+        run.collectOutcome(statuses);
+        return run;
+    }
+
+    private void collectOutcome(List<RecoveryStatus> statuses) {
         reerasedCustomerCount = statuses.stream()
                 .mapToInt(RecoveryStatus::getReerasedCustomerCount)
                 .sum();
@@ -176,9 +197,6 @@ public final class RecoveryProcedure {
         statuses.forEach(status -> customersWithGaps.addAll(status.getCustomersWithGapsList()));
         statuses.forEach(status -> rolledBackCustomers.addAll(status.getRolledBackCustomersList()));
         rolledBackCustomers.removeAll(customersWithGaps);
-        return statuses.stream().allMatch(status -> status.getIncarnation() == incarnation && status.getStarted())
-                ? null
-                : createOrder(reports);
     }
 
     /** Returns the map of {@code order}, which must have one. */
@@ -250,9 +268,11 @@ public final class RecoveryProcedure {
         return order.build();
     }
 
-    private static int selectIncarnation(List<RecoveryStatus> statuses) {
-        int highest = statuses.stream()
-                .mapToInt(RecoveryStatus::getHighestIncarnation)
+    /** If all disks are older than an earlier recovery, only the operator's maps show that. */
+    private static int selectIncarnation(Topology topology, List<RecoveryStatus> statuses) {
+        int highest = IntStream.concat(
+                        statuses.stream().mapToInt(RecoveryStatus::getHighestIncarnation),
+                        topology.jurisdictions().stream().mapToInt(MapRanges::getIncarnation))
                 .max()
                 .orElse(0);
         if (highest >= Limits.MAX_INCARNATION) {

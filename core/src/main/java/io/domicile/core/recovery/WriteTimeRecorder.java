@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Incarnations;
@@ -54,7 +55,12 @@ final class WriteTimeRecorder {
         }
         lastIndexes = indexes;
         if (hasNewEntries) {
-            incarnations.setNewestWriteMillis(clock.getWallMillis());
+            incarnations.setNewestWriteMillis(
+                    clock.getWallMillis(),
+                    partitions.getAll().stream()
+                            .filter(partition -> !partition.getGroups().stream().allMatch(this::isServingCustomers))
+                            .map(Partition::getIndex)
+                            .toList());
         }
     }
 

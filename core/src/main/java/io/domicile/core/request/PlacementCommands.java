@@ -102,7 +102,8 @@ final class PlacementCommands {
                 .setHome(command.getHome())
                 .setEpoch(1);
         // A recovery can have lost an earlier creation of this id, and with it the counters that it issued.
-        Floors.forIncarnation(incarnations.getCurrent()).raiseCounters(change.getHeaderBuilder(), placement);
+        Floors.forIncarnation(incarnations.getCurrent())
+                .raiseCounters(change.getHeaderBuilder(), placement, clock.getWallMillis());
         change.getHeaderBuilder().setPlacement(placement);
         change.addMutations(StoredRecord.newBuilder()
                 .setKey(SystemKeys.CUSTOMER_ID)

@@ -3,6 +3,7 @@ package io.domicile.core.runtime;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import java.time.Instant;
 
 /**
  * The values to which a recovery advances a customer's counters. Lost history may have issued values that no replica
@@ -14,11 +15,30 @@ public record Floors(long version, long epoch, int attempt) {
     private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
     private static final int ATTEMPTS_PER_INCARNATION = 1_000_000;
 
+    private static final long CLOCK_ORIGIN_MILLIS =
+            Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+    private static final long VERSIONS_PER_MILLISECOND = 5;
+    private static final long MILLIS_PER_EPOCH = 2_000;
+
+    /** After these 57 years, a tenth of each range remains. */
+    private static final long MAX_ELAPSED_MILLIS = 1_800_000_000_000L;
+
     public static Floors forIncarnation(int incarnation) {
         return new Floors(
                 incarnation * VERSIONS_PER_INCARNATION,
                 incarnation * EPOCHS_PER_INCARNATION,
                 incarnation * ATTEMPTS_PER_INCARNATION);
+    }
+
+    /**
+     * Also adds the time to a version or an epoch that is below its floor. An incarnation is used twice if every record of
+     * it was lost, and the second use then still starts above the values of the first.
+     */
+    public void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement, long wallMillis) {
+        long elapsedMillis = Math.clamp(wallMillis - CLOCK_ORIGIN_MILLIS, 0, MAX_ELAPSED_MILLIS);
+        long versionOffset = header.getVersion() < version ? elapsedMillis * VERSIONS_PER_MILLISECOND : 0;
+        long epochOffset = placement.getEpoch() < epoch ? elapsedMillis / MILLIS_PER_EPOCH : 0;
+        new Floors(version + versionOffset, epoch + epochOffset, attempt).raiseCounters(header, placement);
     }
 
     public void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement) {

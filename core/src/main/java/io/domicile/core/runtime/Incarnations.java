@@ -113,8 +113,17 @@ public final class Incarnations {
         return state.getNewestWriteMillis();
     }
 
-    public void setNewestWriteMillis(long wallMillis) {
-        update(state.toBuilder().setNewestWriteMillis(wallMillis));
+    /** Returns, by partition, the earlier times of the replicas that were not caught up at {@link #getNewestWriteMillis}. */
+    public Map<Integer, Long> getLaggingWriteMillis() {
+        return state.getLaggingWriteMillisMap();
+    }
+
+    public void setNewestWriteMillis(long wallMillis, List<Integer> laggingPartitions) {
+        IncarnationState.Builder next =
+                state.toBuilder().setNewestWriteMillis(wallMillis).clearLaggingWriteMillis();
+        laggingPartitions.forEach(partition -> next.putLaggingWriteMillis(
+                partition, state.getLaggingWriteMillisOrDefault(partition, state.getNewestWriteMillis())));
+        update(next);
     }
 
     public void restore(IncarnationState persisted) {

@@ -3,6 +3,7 @@ package io.domicile.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
@@ -11,6 +12,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +110,38 @@ class CustomerResolverTest {
         assertThat(placement.getMovesList())
                 .map(Move::getDestinationJurisdiction)
                 .containsExactly("eu", "");
+    }
+
+    @Test
+    void repeatedIncarnationStartsAboveVersionsAndEpochsOfItsFirstUse() {
+        long firstMillis = Instant.parse("2027-03-01T00:00:00Z").toEpochMilli();
+
+        CustomerHeader first = resolveResident(firstMillis);
+        CustomerHeader second = resolveResident(firstMillis + 60_000);
+
+        assertThat(second.getVersion()).isGreaterThan(first.getVersion() + 250_000);
+        assertThat(second.getPlacement().getEpoch())
+                .isGreaterThan(first.getPlacement().getEpoch() + 25);
+    }
+
+    @Test
+    void wrongClockKeepsCountersInRangeOfIncarnation() {
+        Floors floors = Floors.forIncarnation(INCARNATION);
+        Floors nextFloors = Floors.forIncarnation(INCARNATION + 1);
+
+        assertThat(List.of(resolveResident(0), resolveResident(Long.MAX_VALUE))).allSatisfy(header -> {
+            assertThat(header.getVersion()).isBetween(floors.version(), nextFloors.version() - 1_000_000_000_000L);
+            assertThat(header.getPlacement().getEpoch()).isBetween(floors.epoch(), nextFloors.epoch() - 100_000_000L);
+        });
+    }
+
+    private static CustomerHeader resolveResident(long wallMillis) {
+        CustomerHeader restored = CustomerHeader.newBuilder()
+                .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(restored);
+        new CustomerResolver("eu", restored, List.of(), INCARNATION, wallMillis, change).resolve(false);
+        return change.getHeader();
     }
 
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {

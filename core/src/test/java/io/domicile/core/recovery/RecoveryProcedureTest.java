@@ -3,11 +3,15 @@ package io.domicile.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.core.recovery.RecoveryProcedure.Report;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,40 @@ class RecoveryProcedureTest {
                                 .setReconciling(isPeerReconciling)));
 
         assertThat(RecoveryProcedure.isNeeded(TOPOLOGY, reports)).isEqualTo(expectedNeeded);
+    }
+
+    @Test
+    void newestWriteTimeIsThatOfLaggingReplicaAndNotOfItsShard() {
+        ShardStatus status = ShardStatus.newBuilder()
+                .addGroups(
+                        GroupStatus.newBuilder().setTerm(1).setElectable(true).setRecovering(true))
+                .setRecovery(
+                        RecoveryStatus.newBuilder().setNewestWriteMillis(9_000).putLaggingWriteMillis(0, 2_000))
+                .build();
+        List<Report> reports = IntStream.range(0, 3)
+                .mapToObj(id -> new Report(id, "node-" + id, id, status))
+                .toList();
+
+        assertThat(RecoveryProcedure.findNewestWriteTime(TOPOLOGY, reports)).contains(Instant.ofEpochMilli(2_000));
+    }
+
+    @Test
+    void selectsIncarnationAboveThatOfOperatorsMap() {
+        long mapVersion = MapRanges.getFirstVersion(4);
+        ObjectNode map =
+                Json.createMapper().valueToTree(TOPOLOGY.jurisdictions().getFirst());
+        Topology topology = TOPOLOGY.withJurisdiction(
+                Json.createMapper().convertValue(map.put("version", mapVersion), Topology.Jurisdiction.class));
+        ShardStatus status = ShardStatus.newBuilder()
+                .addGroups(
+                        GroupStatus.newBuilder().setTerm(1).setElectable(true).setRecovering(true))
+                .setRecovery(RecoveryStatus.newBuilder().setMapVersion(mapVersion))
+                .build();
+        List<Report> reports = IntStream.range(0, 3)
+                .mapToObj(id -> new Report(id, "node-" + id, id, status))
+                .toList();
+
+        assertThat(procedure.planOrder(topology, reports).getIncarnation()).isEqualTo(5);
     }
 
     private static Report createReport(int region, GroupStatus.Builder group) {

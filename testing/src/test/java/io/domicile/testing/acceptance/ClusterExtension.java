@@ -152,12 +152,16 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
 
     /** Opens an application's client that learns the topology from its own region. */
     DomicileClient openClient(String region) {
+        return openClient(region, "app");
+    }
+
+    DomicileClient openClient(String region, String role) {
         return DomicileClient.builder()
                 .setEndpoints(List.of(getNodeField(region, "endpoint")))
                 .setCredentials(
-                        getCredentialFile(region, "app", "ca"),
-                        getCredentialFile(region, "app", "cert"),
-                        getCredentialFile(region, "app", "key"))
+                        getCredentialFile(region, role, "ca"),
+                        getCredentialFile(region, role, "cert"),
+                        getCredentialFile(region, role, "key"))
                 .build();
     }
 

@@ -8,9 +8,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.OperatorCalls;
+import io.domicile.client.ShardReport;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.server.TopologyHolder;
+import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.testing.harness.DataFiles;
 import io.domicile.testing.harness.Marker;
 import java.io.File;
@@ -207,6 +214,32 @@ class RepairIT {
     }
 
     @Test
+    void reportsAndRecordsRecoveryWhoseCommandWasInterrupted() {
+        Curl brazil = new Curl(CLUSTER, "br-1", "admin");
+        brazil.createCustomer("br:late");
+        CLUSTER.runLocal("kill", "us-3");
+        String arrival = brazil.moveCustomer("br:late", "us-1").getField("move_id");
+        List.of("us-1", "us-2").forEach(region -> CLUSTER.runLocal("wipe", region));
+        List.of("us-1", "us-2", "us-3").forEach(region -> CLUSTER.runLocal("restart", region));
+        recoverWithoutCommand("us-3", List.of("eu", "br"));
+
+        assertThat(runRecover("us-3", "--accept-data-loss").requireSuccess().stdout())
+                .contains("Lost: " + arrival);
+
+        assertThat(CLUSTER.runCommand("history", "--region", "us-1")
+                        .requireSuccess()
+                        .stdout())
+                .containsSubsequence("recover", arrival);
+        assertThat(MapRanges.getIncarnation(ClusterDirectory.open(CLUSTER.getDirectory())
+                        .topology()
+                        .findJurisdiction("us")
+                        .orElseThrow()))
+                .isPositive();
+        assertThat(runRecover("us-3", "--accept-data-loss").requireSuccess().stdout())
+                .contains("nothing was changed");
+    }
+
+    @Test
     void restartsRunningNodeGracefullyAndPausedNodeToo() throws IOException {
         CLUSTER.runLocal("restart", "us-1");
         assertThat(Path.of(CLUSTER.getNodeField("us-1", "directory"), "server.log"))
@@ -218,6 +251,33 @@ class RepairIT {
         assertThat(CLUSTER.readStatus().required("nodes").findValuesAsText("state"))
                 .containsOnly("running");
         assertThat(CLUSTER.readStatus().findValuesAsText("pid")).doesNotContain(CLUSTER.getNodeField("us-2", "pid"));
+    }
+
+    /** Sends the orders of {@code region recover}, and omits all that the command does afterwards. */
+    private static void recoverWithoutCommand(String region, List<String> otherJurisdictions) {
+        RecoveryProcedure procedure = new RecoveryProcedure(otherJurisdictions, List.of());
+        try (DomicileClient client = CLUSTER.openClient(region, "admin")) {
+            ClusterExtension.waitUntil("the recovery", () -> {
+                List<ShardReport> answers = client.asBlocking().getShardReports();
+                Topology topology = client.getTopology();
+                List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(topology, answers);
+                if (reports.size() < answers.size()) {
+                    return false;
+                }
+                ForcedRebuild order = procedure.planOrder(topology, reports);
+                if (order != null) {
+                    OperatorCalls.forceRebuild(client, order).join();
+                }
+                JurisdictionHealth health = JurisdictionHealth.create(topology, client.getJurisdiction(), answers);
+                return order == null
+                        && health.serving()
+                        && health.catalogAvailable()
+                        && reports.stream()
+                                .allMatch(
+                                        report -> report.status().getRecovery().getMapVersion()
+                                                >= MapRanges.getFirstVersion(procedure.getIncarnation()));
+            });
+        }
     }
 
     private static Path getDataDirectory(String region) {

@@ -62,13 +62,13 @@ enum PlantedBug {
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_RECORDS(
             "core.partition.Customers",
-            "installImport(digest, getHeader(digest));",
-            "beginImport(digest, header.getGeneration()); installImport(digest, getHeader(digest));",
+            "installImport(digest, repaired);",
+            "beginImport(digest, header.getGeneration()); installImport(digest, repaired);",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_ROLL_FORWARD(
             "core.partition.Customers",
-            "damage.listMutationsAfter(header.getSequence())",
+            "change.getMutationsList()",
             "List.of()",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
@@ -172,7 +172,10 @@ enum PlantedBug {
             "reconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
     RECOVERY_REPEATS_VERSIONS(
-            "core.runtime.Floors", "header.setVersion(Math.max(header.getVersion(), version));", "", Invariant.RECOVERY),
+            "core.runtime.Floors",
+            "header.setVersion(Math.max(header.getVersion(), version));",
+            "",
+            Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
             "core.partition.Export",
             "record.getExpiresAtMillis() <= header.getWatermarkMillis()",

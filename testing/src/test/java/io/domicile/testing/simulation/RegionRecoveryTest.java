@@ -5,8 +5,10 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -18,7 +20,9 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -321,9 +325,46 @@ class RegionRecoveryTest {
             script.runForMillis(5_000);
 
             assertThat(RecoveryProcedure.findNewestWriteTime(
+                                    script.cluster.scenario.topology(),
                                     script.cluster.getRecoveryOperator(EU).listReports())
                             .orElseThrow())
                     .isBetween(writeTime.minusMillis(100), writeTime.plusMillis(1_100));
+        });
+    }
+
+    @Test
+    void timeOfNewestWriteIgnoresPartitionsThatLostNothing() {
+        Topology topology = ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT);
+        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
+            script.call(EU, script.createCustomer(0));
+            script.runForMillis(2_000);
+            List<Integer> intactNodeIds =
+                    script.cluster.maps.listReplicas(EU, topology.getPartition(script.customer.digest())).stream()
+                            .map(Topology.Replica::nodeId)
+                            .toList();
+            Map<SimulatedNode, SimulatedDisk.Snapshot> snapshots = new LinkedHashMap<>();
+            script.cluster.listNodes(EU).stream()
+                    .filter(node -> !intactNodeIds.contains(node.nodeId))
+                    .forEach(node -> snapshots.put(node, node.getDevice().disk.takeSnapshot()));
+            Instant snapshotTime =
+                    Instant.ofEpochMilli(script.getNode(EU, 0).machine.clock.getWallMillis());
+            script.runForMillis(OBSERVATION_MILLIS);
+            script.write(EU, "key", "later");
+
+            snapshots.forEach((node, snapshot) -> {
+                node.holdDown(true);
+                node.getDevice().disk.restoreSnapshot(snapshot);
+                node.markUntrusted();
+            });
+            script.cluster.monitor.acceptDataLoss(EU);
+            snapshots.keySet().forEach(SimulatedNode::release);
+            script.runForMillis(5_000);
+
+            assertThat(RecoveryProcedure.findNewestWriteTime(
+                                    topology,
+                                    script.cluster.getRecoveryOperator(EU).listReports())
+                            .orElseThrow())
+                    .isBefore(snapshotTime.plusMillis(100));
         });
     }
 
@@ -409,6 +450,25 @@ class RegionRecoveryTest {
                     .containsOnly("br");
             stopped.forEach(SimulatedNode::release);
             script.recoverJurisdiction(EU, endLoss);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    /** The groups of {@code eu} repeat more queries per second than a shard abroad answers. */
+    @Test
+    void finishesWithManyPartitionsPerShardAfterOutageAbroad() {
+        FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 64), ShardSettings.DEFAULT, script -> {
+            script.call(EU, script.createCustomer(0));
+            script.write(EU, "key", "old");
+            Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
+            List<SimulatedNode> stopped = List.of(script.getNode(BR, 0), script.getNode(BR, 1));
+            stopped.forEach(node -> node.holdDown(true));
+            script.cluster.getRecoveryOperator(EU).start();
+            script.runForMillis(OBSERVATION_MILLIS);
+            stopped.forEach(SimulatedNode::release);
+
+            script.recoverJurisdiction(EU, endLoss);
+
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
