@@ -36,6 +36,7 @@ final class Disaster {
     static final int SETTLE_TIMEOUT_MILLIS = 15_000;
 
     private static final double PROBABILITY = 0.25;
+    private static final double PARTIAL_LAG_PROBABILITY = 0.08;
     private static final int SNAPSHOT_RETRY_MILLIS = 200;
     private static final double SECOND_JURISDICTION_PROBABILITY = 0.15;
     private static final double MOVE_TRIGGER_PROBABILITY = 0.15;
@@ -59,6 +60,10 @@ final class Disaster {
     private final List<SimulatedNode> isolatedNodes = new ArrayList<>();
     private final List<Runnable> lagEndings = new ArrayList<>();
     private boolean survivorKeepsRunning;
+
+    /** The survivor receives only the logs that one other region leads, so a re-home can leave it with a gap. */
+    private boolean lagsPartially;
+
     private boolean hasLostState;
     private boolean isPast;
     private boolean awaitsOperator;
@@ -84,6 +89,12 @@ final class Disaster {
                 disasters.add(new Disaster(cluster, customers, jurisdiction, random.split()));
                 disasters.getLast().schedule();
             }
+        } else if (Draws.drawChance(random, PARTIAL_LAG_PROBABILITY)) {
+            int jurisdiction = random.nextInt(Scenario.JURISDICTIONS.size());
+            faults.reserveDisks(jurisdiction);
+            disasters.add(new Disaster(cluster, customers, jurisdiction, random.split()));
+            disasters.getLast().lagsPartially = true;
+            disasters.getLast().schedule();
         }
         return disasters;
     }
@@ -127,7 +138,8 @@ final class Disaster {
         int survivor = random.nextInt(Topology.REGION_COUNT);
         for (int region = 0; region < Topology.REGION_COUNT; region++) {
             Loss other = region == survivor ? Loss.NONE : Loss.REPLACEMENT;
-            lossesByRegion.add(random.nextBoolean() ? Loss.ROLLBACK : other);
+            boolean mayRollBack = region != survivor || !lagsPartially;
+            lossesByRegion.add(random.nextBoolean() && mayRollBack ? Loss.ROLLBACK : other);
         }
         int endMillis = cluster.scenario.durationMillis() - 1;
         int lastSnapshotMillis = random.nextInt(MIN_SNAPSHOT_MILLIS, endMillis * 2 / 3);
@@ -170,7 +182,16 @@ final class Disaster {
                         device.topology,
                         device.heldCustomerMask,
                         listVotingPartitions(node)));
-        if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
+        if (lossesByRegion.get(node.machine.region) == Loss.NONE && lagsPartially) {
+            int senderRegion = (node.machine.region + random.nextInt(1, Topology.REGION_COUNT)) % Topology.REGION_COUNT;
+            for (SimulatedNode other : cluster.listNodes(jurisdiction)) {
+                if (other.machine.region == senderRegion) {
+                    cutLink(node.machine, other.machine);
+                } else if (other.machine.region != node.machine.region) {
+                    cutLinks(node.machine, other.machine);
+                }
+            }
+        } else if (lossesByRegion.get(node.machine.region) == Loss.NONE && Draws.drawChance(random, LAG_PROBABILITY)) {
             // The survivor lags as far as a rollback would leave it.
             if (survivorKeepsRunning) {
                 cluster.machines.forEach(other -> cutLinks(node.machine, other));
@@ -183,10 +204,13 @@ final class Disaster {
     }
 
     private void cutLinks(Machine first, Machine second) {
-        cluster.network.cutLink(first, second);
-        cluster.network.cutLink(second, first);
-        lagEndings.add(() -> cluster.network.healLink(first, second));
-        lagEndings.add(() -> cluster.network.healLink(second, first));
+        cutLink(first, second);
+        cutLink(second, first);
+    }
+
+    private void cutLink(Machine from, Machine to) {
+        cluster.network.cutLink(from, to);
+        lagEndings.add(() -> cluster.network.healLink(from, to));
     }
 
     /** A node with a stalled disk can apply entries, but a snapshot of that disk would be empty. */
