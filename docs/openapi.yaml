@@ -587,7 +587,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Error500:
-      description: The customer's records are damaged on every replica. An operator must restore or erase it.
+      description: The customer's records are damaged on every replica, or a recovery has left a gap in them. An operator must restore or erase it.
       x-codes: [records_damaged]
       content:
         application/problem+json:

@@ -130,7 +130,8 @@ public final class CustomerCommand {
 
     @Command(
             name = "restore",
-            description = "Replace the records of a customer who is damaged on every replica with those of an export.")
+            description =
+                    "Replace the records of a customer who is damaged on every replica, or has a gap, with those of an export.")
     void restoreCustomer(
             @Mixin CustomerOptions customer,
             @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file) {

@@ -1,0 +1,19 @@
+# A second recovery from the same copies repeated versions
+
+**Found by** a model that tested recovery on real processes.
+
+**Symptom.** With one jurisdiction, two different writes got version 10000000000001, and a stale `If-Match` succeeded.
+
+**Cause.** Only the disks and the other jurisdictions remembered an incarnation, so both recoveries chose number 1. Restoring all
+jurisdictions together has the same effect.
+
+**Fix.** The command saves the new map in `cluster.json`, and chooses a number above those of all its maps. An operator with
+`--endpoints` or an old directory has no such record. So versions and epochs also start at an offset from the wall clock: 5,000
+versions per second, and one epoch per 2 s. Attempts get none: their range allows one per half hour, and jurisdictions compare them.
+A number from the clock alone does not fit, since there are 900 incarnations.
+
+**Tests.** `RecoveryProcedureTest.selectsIncarnationAboveThatOfOperatorsMap`,
+`CustomerResolverTest.repeatedIncarnationStartsAboveVersionsAndEpochsOfItsFirstUse`.
+
+**Limit.** If no record of the first recovery exists anywhere, move attempts can repeat. So can versions, if the clocks were set back or
+one customer averaged more than 5,000 writes/s between the recoveries.
