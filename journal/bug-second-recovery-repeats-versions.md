@@ -7,7 +7,8 @@
 **Cause.** Only the disks and the other jurisdictions remembered an incarnation, so both recoveries chose number 1. Restoring all
 jurisdictions together has the same effect.
 
-**Fix.** The command saves the new map in `cluster.json`, and chooses a number above those of all its maps. An operator with
+**Fix.** The command saves the new map in `cluster.json`, and the next run installs it and chooses a number above the map's.
+At first only the command counted that number, so the nodes refused its order as too high. An operator with
 `--endpoints` or an old directory has no such record. So versions and epochs also start at an offset from the wall clock: 5,000
 versions per second, and one epoch per 2 s. Attempts get none: their range allows one per half hour, and jurisdictions compare them.
 A number from the clock alone does not fit, since there are 900 incarnations.

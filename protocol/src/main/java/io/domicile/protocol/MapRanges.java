@@ -18,7 +18,7 @@ public final class MapRanges {
     /** Returns the lowest id that a replica can get in {@code map} or a later version. */
     public static int getFirstReplicaId(Topology.Jurisdiction map) {
         // It rises with the version, so that the id of a reverted move is not reused.
-        return getIncarnation(map) * REPLICA_IDS_PER_INCARNATION
+        return getIncarnation(map.version()) * REPLICA_IDS_PER_INCARNATION
                 + (int) (map.version() % VERSIONS_PER_INCARNATION)
                 + Topology.REGION_COUNT
                 + 1;
@@ -31,10 +31,10 @@ public final class MapRanges {
 
     /** Returns the lowest offset in the jurisdiction's range of ids that a node can get in {@code map} or a later version. */
     public static int getFirstNodeOffset(Topology.Jurisdiction map) {
-        return getIncarnation(map) * NODE_IDS_PER_INCARNATION;
+        return getIncarnation(map.version()) * NODE_IDS_PER_INCARNATION;
     }
 
-    public static int getIncarnation(Topology.Jurisdiction map) {
-        return (int) (map.version() / VERSIONS_PER_INCARNATION);
+    public static int getIncarnation(long mapVersion) {
+        return (int) (mapVersion / VERSIONS_PER_INCARNATION);
     }
 }

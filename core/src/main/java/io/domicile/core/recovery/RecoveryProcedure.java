@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +157,7 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
-            incarnation = selectIncarnation(topology, statuses);
+            incarnation = selectIncarnation(statuses);
             planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation)));
             lostDisks = LostDisks.listLostDisks(map, reports);
         }
@@ -268,13 +267,17 @@ public final class RecoveryProcedure {
         return order.build();
     }
 
-    /** If all disks are older than an earlier recovery, only the operator's maps show that. */
-    private static int selectIncarnation(Topology topology, List<RecoveryStatus> statuses) {
-        int highest = IntStream.concat(
-                        statuses.stream().mapToInt(RecoveryStatus::getHighestIncarnation),
-                        topology.jurisdictions().stream().mapToInt(MapRanges::getIncarnation))
+    /** If all disks are older than an earlier recovery, only the map that the operator has installed shows that. */
+    public static int findHighestIncarnation(List<RecoveryStatus> statuses) {
+        return statuses.stream()
+                .mapToInt(status ->
+                        Math.max(status.getHighestIncarnation(), MapRanges.getIncarnation(status.getMapVersion())))
                 .max()
                 .orElse(0);
+    }
+
+    private static int selectIncarnation(List<RecoveryStatus> statuses) {
+        int highest = findHighestIncarnation(statuses);
         if (highest >= Limits.MAX_INCARNATION) {
             throw new BlockedException("the deployment has reached its limit of " + highest + " recoveries");
         }

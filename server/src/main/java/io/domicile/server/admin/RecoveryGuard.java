@@ -43,11 +43,7 @@ public final class RecoveryGuard {
             return;
         }
         requireArgument(health.needsRecovery(), "jurisdiction " + health.name() + " needs no recovery; see 'status'");
-        int nextIncarnation = 1
-                + statuses.stream()
-                        .mapToInt(RecoveryStatus::getHighestIncarnation)
-                        .max()
-                        .orElse(0);
+        int nextIncarnation = RecoveryProcedure.findHighestIncarnation(statuses) + 1;
         requireArgument(
                 order.getIncarnation() > 0 && order.getIncarnation() <= nextIncarnation,
                 "the next incarnation is " + nextIncarnation + ", not " + order.getIncarnation());

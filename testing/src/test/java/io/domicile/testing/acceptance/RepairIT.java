@@ -233,7 +233,8 @@ class RepairIT {
         assertThat(MapRanges.getIncarnation(ClusterDirectory.open(CLUSTER.getDirectory())
                         .topology()
                         .findJurisdiction("us")
-                        .orElseThrow()))
+                        .orElseThrow()
+                        .version()))
                 .isPositive();
         assertThat(runRecover("us-3", "--accept-data-loss").requireSuccess().stdout())
                 .contains("nothing was changed");
