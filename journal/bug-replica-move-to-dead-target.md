@@ -13,6 +13,10 @@ listed replica. Replica ids now rise with the map's version, so the dropped id i
 The first attempt gave the source a new replica id, under which it was promoted again. The region had no voter meanwhile, and
 a random run lost one other disk in that time, after which the jurisdiction needed a recovery.
 
+The second had a race, which a random run found too. The target returned and erased its replica, just as a leader with the older
+map promoted it. A replica that has left now never reports that it is ready, and such a target waits 1.5 s before it asks whether it
+may erase (`leaderWithOlderMapDoesNotPromoteTargetOfRevertedMove`).
+
 **Test.** `RecoveryAfterNodeChangeTest.revertsMoveWhoseTargetIsRemoved`. The simulated operator no longer adds the third node.
 
 **Cost.** Replica ids are no longer consecutive.

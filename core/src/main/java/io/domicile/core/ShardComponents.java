@@ -151,7 +151,7 @@ final class ShardComponents {
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
         bootstrap = new Bootstrap(localShard, session, partitions);
-        departures = new Departures(localShard, partitions, lifecycle);
+        departures = new Departures(localShard, clock, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
         catchUp = createCatchUp(host, random);

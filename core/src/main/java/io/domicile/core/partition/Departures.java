@@ -5,27 +5,39 @@ import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.PeerMessage;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Drops the replicas that have left the map. The map is no evidence that their successors still have the data, so each
  * waits until a listed replica confirms that the partition serves without it.
  */
 public final class Departures {
+    /** By then, every leader knows that the replica is not ready, and its followers have any promotion that it has begun. */
+    private static final long PROMOTION_EXPIRY_MILLIS = 1_500;
+
     private final LocalShard localShard;
+    private final LocalClock clock;
     private final Partitions partitions;
     private final ReplicaLifecycle lifecycle;
+    private final Map<Partition, Long> firstQueryMillis = new HashMap<>();
 
-    public Departures(LocalShard localShard, Partitions partitions, ReplicaLifecycle lifecycle) {
+    public Departures(LocalShard localShard, LocalClock clock, Partitions partitions, ReplicaLifecycle lifecycle) {
         this.localShard = localShard;
+        this.clock = clock;
         this.partitions = partitions;
         this.lifecycle = lifecycle;
     }
 
     public void sendQueries() {
+        firstQueryMillis.keySet().retainAll(partitions.getAll());
         for (Partition partition : partitions.getAll()) {
-            if (hasLeftMap(partition)) {
+            if (hasLeftMap(partition)
+                    && clock.getNowMillis()
+                            >= firstQueryMillis.computeIfAbsent(partition, this::computeFirstQueryMillis)) {
                 partition
                         .getReplicas()
                         .getListedOthers()
@@ -57,5 +69,13 @@ public final class Departures {
     private boolean hasLeftMap(Partition partition) {
         return ReplicaSet.hasLeftMap(
                 localShard, partition.getIndex(), partition.getReplicas().getLocalId());
+    }
+
+    /** Only the target of a reverted move can still be promoted. Its id exceeds all listed ones of its region. */
+    private long computeFirstQueryMillis(Partition partition) {
+        boolean isRevertedTarget = partition.getReplicas().getListed().stream()
+                .noneMatch(replica -> replica.region() == localShard.getRegion()
+                        && replica.id() > partition.getReplicas().getLocalId());
+        return clock.getNowMillis() + (isRevertedTarget ? PROMOTION_EXPIRY_MILLIS : 0);
     }
 }

@@ -344,7 +344,9 @@ public final class RaftGroup implements EntryReader {
 
     /** Answers a claim that {@link Leader#addClaim} put into the heartbeat of {@code round}. */
     public ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
-        return follower.receiveClaim(from, claim, round);
+        ClaimReply.Builder reply = follower.receiveClaim(from, claim, round);
+        // A leader with an older directory must not promote a replica that is about to be erased.
+        return reply.setReady(reply.getReady() && members.isLocalListed());
     }
 
     /** Processes {@code reply}, which arrived in {@code heartbeat}. That echoes the round and send times of the claim. */

@@ -80,7 +80,9 @@ final class MapEditor {
         List<Edit> accepted = new ArrayList<>();
         CompletableFuture<Topology> result = catalog.readReports()
                 .thenCompose(reports -> catalog.updateMap(
-                        cluster.scenario.topology(), Scenario.JURISDICTIONS.get(jurisdiction), current -> {
+                        cluster.getRecoveryOperator(jurisdiction).getTopology(),
+                        Scenario.JURISDICTIONS.get(jurisdiction),
+                        current -> {
                             ClusterView view = monitor.observe(
                                     current.jurisdictions().get(jurisdiction),
                                     reports,

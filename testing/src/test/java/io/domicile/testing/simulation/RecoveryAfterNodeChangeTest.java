@@ -214,6 +214,26 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    void leaderWithOlderMapDoesNotPromoteTargetOfRevertedMove() {
+        runScript(() -> {
+            SimulatedNode target = addNode(1);
+            Topology.Jurisdiction grown = script.cluster.maps.getMap(EU);
+            editMap((topology, _) -> MapEdits.drainNode(topology, firstNodes.get(1).machine.name));
+            script.waitUntil(() -> listCustomerGroups(target).stream().anyMatch(GroupStatus::getCaughtUp));
+
+            Topology.Jurisdiction reverted =
+                    new Topology.Jurisdiction(grown.name(), grown.regions(), grown.version() + 100, grown.replicas());
+            target.findShard(0).updateTopology(script.cluster.maps.getTopology().withJurisdiction(reverted));
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(listCustomerGroups(target)).isEmpty();
+            assertThat(listCustomerGroups(firstNodes.getFirst()))
+                    .flatMap(group -> group.getMembership().getVotersList())
+                    .noneMatch(voter -> voter.getNodeId() == target.nodeId);
+        });
+    }
+
+    @Test
     void drainNamesReplacedDisk() {
         runScript(() -> {
             SimulatedNode node = firstNodes.getFirst();

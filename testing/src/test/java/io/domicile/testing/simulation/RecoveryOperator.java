@@ -51,6 +51,11 @@ final class RecoveryOperator {
         }
     }
 
+    /** Returns the maps that every node has after a recovery, and so the node that executes an edit. */
+    Topology getTopology() {
+        return topology;
+    }
+
     void stop() {
         isStopped = true;
     }
