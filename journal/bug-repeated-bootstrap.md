@@ -15,7 +15,7 @@ Refusing the option beside a used directory was rejected: it stops upgraded node
 deployed again.
 
 **Limit.** With one jurisdiction, nothing is left that remembers the first start. If no witness answers within 2.5 s, the empty
-jurisdiction serves until one does.
+jurisdiction serves until one does. `repeatedBootstrapWithoutWitnessesCreatesNoPartition` shows that, and is expected to fail.
 
 **Tests.** `BootstrapTest.repeatedBootstrapOfAllRegionsCreatesNoPartition` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
 

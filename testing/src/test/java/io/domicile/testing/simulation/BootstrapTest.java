@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -105,6 +106,20 @@ class BootstrapTest {
                 script.runForMillis(5_000);
                 assertRecovering(script, nodes);
             }
+        });
+    }
+
+    @Test
+    @ExpectedToFail("No reachable disk remembers the first start")
+    void repeatedBootstrapWithoutWitnessesCreatesNoPartition() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+
+            nodes.forEach(BootstrapTest::restartOnNewDisk);
+
+            script.runForMillis(5_000);
+            assertRecovering(script, nodes);
         });
     }
 
