@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses of state while the map and the logs name different replicas. */
 class RecoveryAfterNodeChangeTest {
@@ -138,6 +139,28 @@ class RecoveryAfterNodeChangeTest {
                     .contains(added.machine.name);
             lostDevice.retired = true;
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("No surviving state names a disk that a known node got after the copies")
+    void moveWaitsForLostReplacementDiskThatWasInstalledAfterCopies() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes.subList(1, Topology.REGION_COUNT));
+            SimulatedNode node = firstNodes.getFirst();
+            node.holdDown(true);
+            node.replaceDevice(true);
+            node.release();
+            script.runForMillis(OBSERVATION_MILLIS);
+            Device lostDevice = node.getDevice();
+            Runnable endLoss = restoreCopies(copies, List.of());
+            lostDevice.retired = false;
+            script.recoverJurisdiction(EU, endLoss);
+
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
         });
     }
 
