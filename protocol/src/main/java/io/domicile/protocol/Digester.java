@@ -40,7 +40,8 @@ public final class Digester {
                 otherSpelling != null && otherSpelling.size() < idempotencyKey.size() ? otherSpelling : idempotencyKey;
         mac.update(customerId.getBytes(StandardCharsets.UTF_8));
         mac.update(KEY_SEPARATOR);
-        mac.update(bareKey.asReadOnlyByteBuffer());
+        // The JDK would copy a buffer into an array that it keeps.
+        mac.update(bareKey.toByteArray());
         return ByteString.copyFrom(mac.doFinal(), 0, Limits.KEY_DIGEST_BYTES);
     }
 

@@ -30,6 +30,7 @@ final class ThrottlingProxy implements AutoCloseable {
 
     private final double nanosPerByte;
     private final long delayNanos;
+    private final long queueNanos;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
     private final AtomicLong forwardIdleNanos = new AtomicLong(System.nanoTime());
@@ -37,6 +38,13 @@ final class ThrottlingProxy implements AutoCloseable {
     private final AtomicLong forwardedByteCount = new AtomicLong();
 
     ThrottlingProxy(double megabitsPerSecond, Duration roundTrip) {
+        // The short queue keeps the link busy despite the timer's latency.
+        this(megabitsPerSecond, roundTrip, Duration.ofMillis(5));
+    }
+
+    /** All connections share one queue per direction, which holds {@code queueDepth} of transmission time. */
+    ThrottlingProxy(double megabitsPerSecond, Duration roundTrip, Duration queueDepth) {
+        queueNanos = queueDepth.toNanos();
         nanosPerByte = Byte.SIZE * 1_000 / megabitsPerSecond;
         delayNanos = roundTrip.toNanos() / 2;
     }
@@ -95,8 +103,7 @@ final class ThrottlingProxy implements AutoCloseable {
                 long transmissionNanos = (long) (length * nanosPerByte);
                 long sentNanos = idleNanos.updateAndGet(idle -> Math.max(idle, System.nanoTime()) + transmissionNanos);
                 packets.add(new Packet(Arrays.copyOf(buffer, length), sentNanos + delayNanos));
-                // Waking early keeps the link busy despite the timer's latency.
-                TimeUnit.NANOSECONDS.sleep(sentNanos - System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(5));
+                TimeUnit.NANOSECONDS.sleep(sentNanos - System.nanoTime() - queueNanos);
             }
         } finally {
             packets.add(new Packet(new byte[0], 0));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a customer in parts while it keeps changing, for catch-up and for moves. It scans the records once, then sends
- * again the keys that changed behind the scan. When it is complete, its parts bring the receiver to the current state.
+ * the keys that changed since it began. When it is complete, its parts bring the receiver to the current state.
  */
 public final class Export implements ChangeObserver {
     /**
@@ -101,7 +101,7 @@ public final class Export implements ChangeObserver {
         customers.readHeader(digest.high(), digest.low(), header);
         if (nextKey != null) {
             nextKey = scanSlice(nextKey, maxBytes, record -> {
-                if (!isExpired(record)) {
+                if (!isExpired(record) && !hasChanged(record)) {
                     record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
                 }
                 return target.getLength() < endOffset;
@@ -127,14 +127,15 @@ public final class Export implements ChangeObserver {
 
     @Override
     public void observe(Change change) {
-        // A full scan reports no deletions, and a receiver with a base may have keys ahead of it.
-        ByteString endKey = base != null && !scansDelta ? null : nextKey;
         for (StoredRecord mutation : change.getMutationsList()) {
-            if (endKey == null || Customers.isBefore(mutation.getKey(), endKey)) {
-                Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
-                changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
-            }
+            Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
+            changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
         }
+    }
+
+    /** The scan omits changed keys, so that it ends even if a writer appends faster than the receiver takes records. */
+    private boolean hasChanged(RecordView record) {
+        return !changedKeys.isEmpty() && changedKeys.containsKey(record.getKey().toByteString());
     }
 
     private @Nullable ByteString scanSlice(ByteString fromKey, long maxBytes, Predicate<RecordView> visitor) {

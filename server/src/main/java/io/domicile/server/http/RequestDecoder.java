@@ -13,6 +13,8 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -41,6 +43,9 @@ final class RequestDecoder extends HttpRequestDecoder {
     private boolean isDiscarding;
     private boolean isInBody;
     private boolean hasFoldedLine;
+
+    /** The array into which the superclass copies each line. It must not keep a request's ids and keys. */
+    private byte[] lineBuffer = {};
 
     /** A header of four bytes becomes objects of more than 100. */
     private static final class BoundedHeaders extends DefaultHttpHeaders {
@@ -93,6 +98,7 @@ final class RequestDecoder extends HttpRequestDecoder {
             int startIndex = input.readerIndex();
             super.decode(context, input, output);
             refuseFoldedLines(input, startIndex, output);
+            Arrays.fill(lineBuffer, (byte) 0);
             isPaused = !output.isEmpty() && output.getLast() instanceof LastHttpContent;
         }
         if (isPaused && input.isReadable()) {
@@ -120,6 +126,18 @@ final class RequestDecoder extends HttpRequestDecoder {
             }
             isInBody = !(message instanceof LastHttpContent);
         }
+    }
+
+    @Override
+    protected String splitFirstWordInitialLine(byte[] line, int start, int length) {
+        lineBuffer = line;
+        return super.splitFirstWordInitialLine(line, start, length);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        lineBuffer = line;
+        return super.splitHeaderName(line, start, length);
     }
 
     /** The superclass would request more input whenever a read has yielded no message. */

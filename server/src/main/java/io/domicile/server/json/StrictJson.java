@@ -121,10 +121,11 @@ public final class StrictJson {
     }
 
     private static ObjectMapper createMapper(long maxTokenCount, int maxDepth) {
-        // Recycled buffers and interned field names would keep contents in memory after their erasure.
+        // Recycled buffers and shared field names would keep contents in memory after their erasure.
         JsonFactory factory = JsonFactory.builder()
                 .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                 .streamReadConstraints(StreamReadConstraints.builder()
                         .maxTokenCount(maxTokenCount)
                         .maxNestingDepth(maxDepth)

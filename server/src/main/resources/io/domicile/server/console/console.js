@@ -7,6 +7,7 @@ const POLL_INTERVAL_MILLIS = 1000;
 const STALE_MILLIS = 3000;
 const FETCH_TIMEOUT_MILLIS = 15_000;
 const MAX_EVENT_COUNT = 50;
+const MAX_RESULT_COUNT = 10;
 
 /** @typedef {import('./charts.js').Entry} Entry */
 /** @typedef {{name: string, region: string, state: string, disk_full: boolean}} NodeHealth */
@@ -73,11 +74,21 @@ function renderHealth(section, {health, disks_to_retire: disks}) {
   }
 }
 
+/** @param {HTMLElement} list @param {number} timeMillis @param {string} text */
+function prependEvent(list, timeMillis, text) {
+  list.prepend(createElement('li', '', createElement('time', '', formatTime(timeMillis)), text));
+  [...list.children].slice(MAX_EVENT_COUNT).forEach(item => item.remove());
+}
+
 /** @param {HTMLElement} section @param {{code: string, detail: string}} problem */
 function renderFailure(section, {code, detail}) {
   section.classList.add('stale');
   if (code === 'unavailable') {
     renderVerdict(section, 'error', 'No node answers', '', [detail]);
+    if (!section.classList.contains('outage')) {
+      section.classList.add('outage');
+      prependEvent(getElement(section, '.events'), Date.now(), 'No node answers');
+    }
   } else {
     renderVerdict(section, 'unknown', code === 'permission_denied' ? 'Access refused' : 'No current data',
       'The state of the jurisdiction is unknown.', [detail]);
@@ -94,7 +105,8 @@ function renderRegions(section, sample, {points}) {
   });
   /** @param {NodeHealth[]} nodes */
   const createNodeCount = nodes => {
-    const upCount = nodes.filter(node => node.state === 'up').length;
+    // Without a leader, no replica reports that it has caught up.
+    const upCount = nodes.filter(node => node.state === 'up' || (node.state === 'catching_up' && !sample.health.serving)).length;
     return createElement('td', upCount < nodes.length ? 'error' : '', `${upCount}/${nodes.length}`);
   };
   getElement(section, '.regions').replaceChildren(
@@ -110,7 +122,7 @@ function renderRegions(section, sample, {points}) {
 /** @param {HTMLElement} list @param {Sample} sample @param {Sample} previous @param {Entry} entry */
 function renderEvents(list, sample, previous, {increases}) {
   /** @param {string} text */
-  const addEvent = text => list.prepend(createElement('li', '', createElement('time', '', formatTime(sample.time_millis)), text));
+  const addEvent = text => prependEvent(list, sample.time_millis, text);
   sample.health.nodes
     .filter(node => !previous.health.nodes.some(each => each.name === node.name && each.state === node.state))
     .forEach(node => addEvent(`${node.name} is ${node.state.replace('_', ' ')}`));
@@ -122,7 +134,6 @@ function renderEvents(list, sample, previous, {increases}) {
       addEvent(`${sample.regions[index].name} received ${handovers} groups by handover`);
     }
   });
-  [...list.children].slice(MAX_EVENT_COUNT).forEach(item => item.remove());
 }
 
 /** @param {any} holder */
@@ -147,8 +158,8 @@ function createMoveItem(move) {
     createElement('div', 'detail', createElement('code', '', move.move_id)));
 }
 
-/** @param {HTMLElement} section @param {Entry[]} history @param {Sample} sample @param {Sample|null} previous */
-function renderSample(section, history, sample, previous) {
+/** @param {HTMLElement} section @param {Entry[]} history @param {any[]} results @param {Sample} sample @param {Sample|null} previous */
+function renderSample(section, history, results, sample, previous) {
   // Two nodes have different clocks, and a rate over a time without data would hide what happened in it.
   const isContinuous = previous?.observer === sample.observer && !section.classList.contains('stale');
   const entry = appendEntry(history, sample, previous, isContinuous, settings.latency_bounds_seconds);
@@ -158,13 +169,21 @@ function renderSample(section, history, sample, previous) {
   renderRegions(section, sample, entry);
   section.querySelectorAll('figure').forEach(figure =>
     renderChart(figure, history, sample.regions.map(region => region.name), (figure.dataset.fields ?? '').split(' ')));
+  if (section.classList.contains('outage')) {
+    section.classList.remove('outage');
+    prependEvent(getElement(section, '.events'), sample.time_millis, `${sample.observer} answers`);
+  }
   renderEvents(getElement(section, '.events'), sample, previous ?? sample, entry);
   const unfinished = sample.moves.filter(move => !move.finished_at);
   // Only leaders report moves.
   getElement(section, '.count').textContent =
     sample.health.serving ? `${unfinished.length} of ${formatCount(sample.unfinished_move_count)} listed` : 'unknown';
   replaceItems(getElement(section, '.unfinished'), unfinished.map(createMoveItem));
-  replaceItems(getElement(section, '.finished'), sample.moves.filter(move => move.finished_at).map(createMoveItem));
+  // Each node knows only the results that it has seen itself.
+  const reported = sample.moves.filter(move => move.finished_at);
+  const earlier = results.filter(result => !reported.some(move => move.move_id === result.move_id));
+  results.splice(0, results.length, ...[...reported, ...earlier].slice(0, MAX_RESULT_COUNT));
+  replaceItems(getElement(section, '.finished'), results.map(createMoveItem));
   section.querySelectorAll('ul').forEach(list => list.classList.toggle('scrolls', list.scrollHeight > list.clientHeight));
 }
 
@@ -176,6 +195,8 @@ async function pollJurisdiction(name) {
   getElement(document, 'main').append(section);
   /** @type {Entry[]} */
   const history = [];
+  /** @type {any[]} */
+  const results = [];
   /** @type {Sample|null} */
   let previous = null;
   let staleTimer = 0;
@@ -187,7 +208,7 @@ async function pollJurisdiction(name) {
       renderFailure(section, problem);
     } else {
       if (sample.time_millis !== previous?.time_millis) {
-        renderSample(section, history, sample, previous);
+        renderSample(section, history, results, sample, previous);
       }
       previous = sample;
       staleTimer = setTimeout(renderFailure, STALE_MILLIS, section, {code: '', detail: `No answer since ${formatTime(Date.now())}.`});
@@ -196,25 +217,46 @@ async function pollJurisdiction(name) {
   }
 }
 
-/** A move id does not name its source, so this asks every jurisdiction. @param {SubmitEvent} event */
+/** A move id does not name its source, so this asks every jurisdiction. @param {string} moveId @returns {Promise<{move?: any, errors: Error[]}>} */
+function fetchMove(moveId) {
+  return Promise.any(settings.jurisdictions.map(async name => {
+    const {body: move, problem} = await fetchJson(`move-${moveId}-${encodeURIComponent(name)}.json`);
+    if (problem) {
+      throw new Error(`${name}: ${problem.detail}`);
+    }
+    return {move, errors: []};
+  })).catch((/** @type {AggregateError} */ failure) => ({errors: failure.errors}));
+}
+
+let searchCount = 0;
+
+/** Shows a move, and refreshes it until it has finished or another search starts. @param {SubmitEvent} event */
 async function lookUpMove(event) {
   event.preventDefault();
+  const searchNumber = ++searchCount;
   const moveId = /** @type {HTMLInputElement} */ (getElement(document, 'input')).value.trim().toLowerCase();
   const list = getElement(document, '#lookup');
+  list.classList.remove('stale');
   if (!/^[0-9a-f]{32}-\d{1,9}$/.test(moveId)) {
     list.replaceChildren(createElement('li', '', 'A move id has 32 hexadecimal digits, a hyphen and a number.'));
     return;
   }
   list.replaceChildren(createElement('li', '', 'Searching.'));
-  const errors = await Promise.any(settings.jurisdictions.map(async name => {
-    const {body: move, problem} = await fetchJson(`move-${moveId}-${encodeURIComponent(name)}.json`);
-    if (problem) {
-      throw new Error(`${name}: ${problem.detail}`);
+  for (let isFound = false; searchNumber === searchCount; isFound = true) {
+    const staleTimer = setTimeout(() => searchNumber === searchCount && list.classList.add('stale'), STALE_MILLIS);
+    const {move, errors} = await fetchMove(moveId);
+    clearTimeout(staleTimer);
+    if (searchNumber !== searchCount) {
+      return;
     }
-    list.replaceChildren(createMoveItem(move));
-  })).then(() => [], (/** @type {AggregateError} */ failure) => failure.errors);
-  if (errors.length > 0) {
-    list.replaceChildren(...errors.map(error => createElement('li', '', error.message)));
+    list.classList.toggle('stale', isFound && !move);
+    if (move || !isFound) {
+      replaceItems(list, move ? [createMoveItem(move)] : errors.map(error => createElement('li', '', error.message)));
+      if (!move || move.finished_at) {
+        return;
+      }
+    }
+    await waitMillis(POLL_INTERVAL_MILLIS);
   }
 }
 

@@ -131,7 +131,12 @@ public final class FileDisk implements Disk {
 
     @Override
     public boolean reserveFile(String name, long sizeBytes) {
-        return extendFile(name, sizeBytes, file -> file.reserveBlocks(sizeBytes));
+        return extendFile(name, sizeBytes, file -> {
+            // A full XFS volume refuses to reserve even the blocks that a file has.
+            if (file.getSizeBytes() < sizeBytes) {
+                file.reserveBlocks(sizeBytes);
+            }
+        });
     }
 
     private boolean extendFile(String name, long sizeBytes, Consumer<ChannelFile> extender) {

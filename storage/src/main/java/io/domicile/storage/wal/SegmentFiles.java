@@ -71,8 +71,9 @@ final class SegmentFiles implements AutoCloseable {
     /** Moves a segment to another offset. */
     void recycleSegment(long oldOffset, long newOffset) {
         disk.renameFile(getFileName(oldOffset), getFileName(newOffset));
-        openFiles.put(
-                getSegmentNumber(newOffset), Objects.requireNonNull(openFiles.remove(getSegmentNumber(oldOffset))));
+        // An open file probes the device by its path, to tell a media error from an outage.
+        Objects.requireNonNull(openFiles.remove(getSegmentNumber(oldOffset))).close();
+        openFiles.put(getSegmentNumber(newOffset), disk.openDirectFile(getFileName(newOffset)));
     }
 
     /** Deletes a segment that is durably zero. */

@@ -19,13 +19,15 @@ class RestrictedHostTest {
     @TempDir
     Path directory;
 
-    /** The child process. It opens up to a number of files, each reserved twice as a spare is, until the disk is full. */
+    /** The child process. It opens up to a number of files, each extended and then reserved again, until the disk is full. */
     static void main(String[] arguments) throws InterruptedException {
         FileDisk disk = new FileDisk(Path.of(arguments[0]), Runnable::run, _ -> {});
         List<DiskFile> files = new ArrayList<>();
         while (files.size() < Integer.parseInt(arguments[1])) {
             String name = "segment-" + files.size();
-            if (!disk.reserveFile(name, FILE_BYTES) || !disk.reserveFile(name, FILE_BYTES)) {
+            if (!disk.reserveFile(name, FILE_BYTES / 2)
+                    || !disk.reserveFile(name, FILE_BYTES)
+                    || !disk.reserveFile(name, FILE_BYTES)) {
                 break;
             }
             files.add(disk.openFile(name));
@@ -37,23 +39,31 @@ class RestrictedHostTest {
 
     @Test
     void reservesAFileTwiceWithoutFallocate() throws Exception {
-        assumeTrue(Files.isExecutable(STRACE), "strace is not installed");
+        assertThat(runWithFallocateError("EOPNOTSUPP")).endsWith("opened 1");
+    }
 
-        assertThat(runChild(
-                        1,
-                        STRACE.toString(),
-                        "--follow-forks",
-                        "--seccomp-bpf",
-                        "--output=/dev/null",
-                        "--trace=fallocate",
-                        "--inject=fallocate:error=EOPNOTSUPP"))
-                .endsWith("opened 1");
+    /** A full XFS volume refuses fallocate even for a range that is allocated. */
+    @Test
+    void usesAReservedFileWhenTheVolumeRefusesFallocate() throws Exception {
+        assertThat(runWithFallocateError("ENOSPC:when=3+")).endsWith("opened 1");
     }
 
     @Test
     void isFullBeforeTheFileDescriptorsAreExhausted() throws Exception {
         assertThat(runChild(1_000, "sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"))
                 .containsPattern("opened [12]\\d\\d$");
+    }
+
+    private String runWithFallocateError(String error) throws Exception {
+        assumeTrue(Files.isExecutable(STRACE), "strace is not installed");
+        return runChild(
+                1,
+                STRACE.toString(),
+                "--follow-forks",
+                "--seccomp-bpf",
+                "--output=/dev/null",
+                "--trace=fallocate",
+                "--inject=fallocate:error=" + error);
     }
 
     private String runChild(int maxFileCount, String... commandPrefix) throws Exception {

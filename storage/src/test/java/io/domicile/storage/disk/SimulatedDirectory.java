@@ -207,7 +207,8 @@ final class SimulatedDirectory implements Disk {
         boolean probeBlock(long blockOffset) {
             try {
                 attemptRead(blockOffset, getBlockBytes());
-                return true;
+                // A real probe opens the file again, by the path that it had when it was first opened.
+                return getFileSystem().getFiles().containsKey(path);
             } catch (IOException _) {
                 return false;
             }

@@ -122,10 +122,12 @@ class ConsoleIT {
             CLUSTER.runLocal("pause", "eu-2");
             browser.openPage(viewer.getUrl());
             waitForVerdict(browser, "Refuses requests", "Would not survive", "eu-2-0 unreachable");
+            waitForText(browser, ".total", "1/3");
 
             CLUSTER.runLocal("pause", "eu-3");
             waitForText(browser, ".badge", "No node answers");
             assertThat(browser.readText(".problems")).contains("eu-1-0", "eu-2-0", "eu-3-0");
+            assertThat(browser.readText(".events")).contains("No node answers");
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,11 +46,19 @@ final class FaultScript {
     final Customer customer;
     final Cluster cluster;
 
+    /** Further customers in the same partition. */
+    final List<Customer> neighbors;
+
     private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
     private final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
 
     private FaultScript(Topology topology, ShardSettings settings, List<Integer> growingJurisdictions) {
+        this(topology, settings, growingJurisdictions, 0);
+    }
+
+    private FaultScript(
+            Topology topology, ShardSettings settings, List<Integer> growingJurisdictions, int neighborCount) {
         SplittableRandom random = environment.createRandom("customers");
         customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
@@ -56,7 +66,19 @@ final class FaultScript {
                 .orElseThrow();
         Scenario scenario = ScaleSimulation.createScenario(
                 topology, settings, new Scenario.Load(1, 0, 1, 1, 0, 0, 0, 0, 0), growingJurisdictions);
-        cluster = new Cluster(environment, scenario, new Monitor(environment, List.of(customer)));
+        neighbors = IntStream.rangeClosed(1, neighborCount)
+                .mapToObj(index -> new Customer(
+                        index,
+                        "eu:neighbor-" + index,
+                        new Digest(customer.digest().high(), customer.digest().low() + index),
+                        EU))
+                .toList();
+        cluster = new Cluster(
+                environment,
+                scenario,
+                new Monitor(
+                        environment,
+                        Stream.concat(Stream.of(customer), neighbors.stream()).toList()));
     }
 
     /** Runs {@code steps} on a settled cluster in which the customer does not exist yet. */
@@ -85,6 +107,27 @@ final class FaultScript {
                 new FaultScript(
                         ScaleSimulation.createTopology(1, PARTITION_COUNT), ShardSettings.DEFAULT, List.of(US, BR)),
                 steps);
+    }
+
+    /** Like {@link #run}, with {@link #neighbors} that are at home in {@code eu-1} too. */
+    static void runWithNeighbors(int neighborCount, ShardSettings settings, Consumer<FaultScript> steps) {
+        runScript(
+                new FaultScript(
+                        ScaleSimulation.createTopology(1, PARTITION_COUNT), settings, List.of(EU), neighborCount),
+                script -> {
+                    script.waitUntilSettled();
+                    for (Customer each : script.neighbors) {
+                        Request.Builder creation = each.createRequest()
+                                .setCreateCustomer(CreateCustomer.newBuilder().setCustomerId(each.id()));
+                        assertThat(script.await(script.startUnrecordedCall(creation.build()))
+                                        .hasPlacement())
+                                .isTrue();
+                    }
+                    assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
+                            .isTrue();
+                    script.write(EU, "key", "old");
+                    steps.accept(script);
+                });
     }
 
     private static void runScript(FaultScript script, Consumer<FaultScript> steps) {
@@ -211,6 +254,13 @@ final class FaultScript {
     CompletableFuture<Response> startCall(SimulatedClient client, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
         recorder.makeCall(client, customer, request, call -> response.complete(call.response()));
+        return response;
+    }
+
+    /** Sends a request through a client of {@code eu}, and leaves it out of the checked history. */
+    CompletableFuture<Response> startUnrecordedCall(Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        cluster.listClients(EU).getFirst().submit(request, null, response::complete);
         return response;
     }
 

@@ -57,7 +57,7 @@ public final class SalvageReader {
         boolean readable = tryRead(file, offset, target, source);
         for (int fromIndex = 0; !readable && fromIndex < lengthBytes; ) {
             int toIndex = Math.min(lengthBytes, fromIndex + blockBytes - Math.floorMod(offset + fromIndex, blockBytes));
-            if (!tryRead(file, offset + fromIndex, target.slice(fromIndex, toIndex - fromIndex), source)) {
+            if (!tryReadBlock(file, offset + fromIndex, target.slice(fromIndex, toIndex - fromIndex), source)) {
                 target.put(fromIndex, new byte[toIndex - fromIndex]);
             }
             fromIndex = toIndex;
@@ -121,6 +121,12 @@ public final class SalvageReader {
 
     private Range readFooterRange(Segment segment, int footerStart, Source source) {
         return readRange(segment.slot, footerStart, segment.sizeBytes - footerStart, source);
+    }
+
+    /** The page cache fails every page of a folio that has one unreadable block. */
+    private static boolean tryReadBlock(DiskFile file, long offset, ByteBuffer target, Source source) {
+        return tryRead(file, offset, target, source)
+                || (source == Source.PAGE_CACHE && tryRead(file, offset, target.clear(), Source.DEVICE));
     }
 
     private static boolean tryRead(DiskFile file, long offset, ByteBuffer target, Source source) {
