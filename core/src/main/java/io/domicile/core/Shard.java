@@ -114,7 +114,7 @@ public final class Shard {
     public void tick() {
         components.peers.flushDelayedAppends();
         components.partitions.tick();
-        components.durability.checkProgress(components.clock.getNowMillis());
+        components.durability.checkProgress(components.clock.getNowMillis(), components.store.pollLoadProgress());
         components.heartbeats.recordTick();
         components.loopScheduler.tick();
         components.health.sampleLoad(components.clock.getNowMillis(), components.counters.getCount(Counter.REQUESTS));

@@ -125,6 +125,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     public void notifyRemoval(Partition partition) {
         ShardComponents components = shard.getComponents();
         components.catchUp.removePartition(partition);
+        components.requests.discardRequestState();
         components.placementFeed.revokeLeases();
     }
 

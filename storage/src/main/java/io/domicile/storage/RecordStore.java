@@ -103,6 +103,9 @@ public interface RecordStore extends AutoCloseable {
      */
     LoadStatus loadRecords(Runnable reads, Runnable onLoaded);
 
+    /** Returns false if loads are pending, and no load has finished since the previous call. */
+    boolean pollLoadProgress();
+
     /** Returns false while {@link #loadRecords} would return {@code READY} without a trial. */
     boolean isCold();
 

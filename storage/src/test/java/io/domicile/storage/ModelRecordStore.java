@@ -122,6 +122,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean pollLoadProgress() {
+        return true;
+    }
+
+    @Override
     public @Nullable CustomerHeader getHeader(Digest digest) {
         Customer customer = customers.get(digest);
         return customer == null ? null : customer.header;

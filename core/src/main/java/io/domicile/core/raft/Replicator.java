@@ -55,7 +55,7 @@ final class Replicator {
     /** The entries after this index count against the window. */
     private long windowBaseIndex;
 
-    /** The last large entry that was sent. */
+    /** The last entry that was sent as bulk traffic. */
     private long largeEntryIndex;
 
     private long lastHintIndex = -1;
@@ -369,8 +369,7 @@ final class Replicator {
         while (nextIndex <= log.getLastIndex()
                 && sentBytes < limitBytes
                 && log.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
-            boolean isLarge =
-                    log.countBytes(nextIndex - 1, nextIndex) > (long) LARGE_ENTRY_CHUNKS * settings.chunkBytes();
+            boolean isLarge = isNextAppendBulk();
             if (!isLarge && isLargeEntryInFlight()) {
                 break;
             }
@@ -389,6 +388,14 @@ final class Replicator {
             sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
+    }
+
+    /** A large backlog that no pacer limits would delay the other groups' messages, as a large entry would. */
+    private boolean isNextAppendBulk() {
+        boolean isBacklog = streaming && isLagging();
+        return (isBacklog && isLargeEntryInFlight())
+                || log.countBytes(nextIndex - 1, isBacklog ? log.getCommitIndex() : nextIndex)
+                        > (long) LARGE_ENTRY_CHUNKS * settings.chunkBytes();
     }
 
     private long getWindowBytes() {

@@ -75,6 +75,10 @@ public final class CommandExecutor {
         store.prefetchRequests(batch);
     }
 
+    void discardStreaks() {
+        homeAdvisor.discardStreaks();
+    }
+
     /** Returns the size of the records that all requests have read. */
     long getReadByteCount() {
         return reads.getReadByteCount() + writes.getReadByteCount();

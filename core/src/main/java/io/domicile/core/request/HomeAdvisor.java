@@ -59,6 +59,10 @@ final class HomeAdvisor {
         }
     }
 
+    void discardStreaks() {
+        streaks.clear();
+    }
+
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
         for (int index = 0; index < batch.size(); index++) {

@@ -166,6 +166,12 @@ public final class RequestHandler {
         reusableTask.dispatchRequest(request, role, responder);
     }
 
+    /** Drops the state of finished requests. It refers to their partitions, whose logs hold contents. */
+    public void discardRequestState() {
+        executor.discardStreaks();
+        reusableTask = new ClientTask();
+    }
+
     private void queueHotRequest(RequestView request, Role role, Responder responder) {
         byte[] encoded = request.getEncoded().toByteArray();
         long remainingMillis = Math.min(request.getRemainingMillis(), Limits.MAX_SERVER_WAIT_MILLIS);

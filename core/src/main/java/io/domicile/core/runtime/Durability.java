@@ -16,6 +16,7 @@ public final class Durability {
     private long countedPosition;
     private long lastDurablePosition;
     private long lastProgressMillis;
+    private long lastLoadProgressMillis;
     private boolean stalled;
 
     /** It equals the last position only if all records since the last flush may wait for {@link #allowedDelayMillis}. */
@@ -112,14 +113,17 @@ public final class Durability {
         return ran;
     }
 
-    /** Updates {@link #isStalled}. */
-    public void checkProgress(long nowMillis) {
+    /** Updates {@link #isStalled}. Without writes, only the store's loads reveal a disk that hangs. */
+    public void checkProgress(long nowMillis, boolean hasLoadProgress) {
+        if (hasLoadProgress) {
+            lastLoadProgressMillis = nowMillis;
+        }
         long durablePosition = log.getDurablePosition();
         if (durablePosition != lastDurablePosition || durablePosition == log.getLastPosition()) {
             lastDurablePosition = durablePosition;
             lastProgressMillis = nowMillis;
         }
-        stalled = nowMillis - lastProgressMillis > STALL_MILLIS;
+        stalled = nowMillis - Math.min(lastProgressMillis, lastLoadProgressMillis) > STALL_MILLIS;
     }
 
     /** Returns whether replay ended at damage. */

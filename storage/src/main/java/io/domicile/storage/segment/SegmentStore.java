@@ -233,6 +233,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean pollLoadProgress() {
+        return reader.pollLoadProgress();
+    }
+
+    @Override
     public void prefetchHeaders(LongList digestLows) {
         prefetcher.prefetchHeaders(digestLows);
     }

@@ -96,7 +96,7 @@ final class SimulatedDirectory implements Disk {
 
     @Override
     public WorkQueue openQueue(String name) {
-        return new SimulatedWorkQueue(device, completionExecutor, fatalErrorHandler);
+        return new SimulatedWorkQueue(name, device, completionExecutor, fatalErrorHandler);
     }
 
     private SimulatedFileSystem getFileSystem() {

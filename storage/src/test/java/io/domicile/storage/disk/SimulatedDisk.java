@@ -85,6 +85,7 @@ public final class SimulatedDisk {
     private int processId;
     private long mutationCount;
     private boolean stalled;
+    private @Nullable String hungQueueName;
     private long syncsUntilFailure = -1;
     private @Nullable Overwrite failingOverwrite;
     private long readsUntilOutage;
@@ -150,6 +151,15 @@ public final class SimulatedDisk {
             stalledSteps.forEach(this::scheduleStep);
             stalledSteps.clear();
         }
+    }
+
+    /** No further task of a queue with this name starts. */
+    public void hangQueues(String name) {
+        hungQueueName = name;
+    }
+
+    boolean isQueueHung(String name) {
+        return name.equals(hungQueueName);
     }
 
     /** Sets the device's size. With 0, every allocation fails. */

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 
 /** Runs each task in one scheduler event and its completion in a later one, so that a crash can fall between them. */
 final class SimulatedWorkQueue implements WorkQueue {
+    private final String name;
     private final SimulatedDisk device;
     private final int processId;
     private final Executor completionExecutor;
@@ -17,7 +18,9 @@ final class SimulatedWorkQueue implements WorkQueue {
 
     private boolean stopped;
 
-    SimulatedWorkQueue(SimulatedDisk device, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+    SimulatedWorkQueue(
+            String name, SimulatedDisk device, Executor completionExecutor, Consumer<Throwable> fatalErrorHandler) {
+        this.name = name;
         this.device = device;
         this.processId = device.getProcessId();
         this.completionExecutor = completionExecutor;
@@ -36,7 +39,7 @@ final class SimulatedWorkQueue implements WorkQueue {
     }
 
     private void runNextTask() {
-        if (!isRunning()) {
+        if (!isRunning() || device.isQueueHung(name)) {
             return;
         }
         try {

@@ -46,7 +46,7 @@ final class FaultScript {
     final Customer customer;
     final Cluster cluster;
 
-    /** Further customers in the same partition. */
+    /** Further customers, in consecutive partitions from that of {@link #customer} on. */
     final List<Customer> neighbors;
 
     private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
@@ -70,7 +70,9 @@ final class FaultScript {
                 .mapToObj(index -> new Customer(
                         index,
                         "eu:neighbor-" + index,
-                        new Digest(customer.digest().high(), customer.digest().low() + index),
+                        new Digest(
+                                customer.digest().high() + (index - 1) * Long.divideUnsigned(-1, PARTITION_COUNT),
+                                customer.digest().low() + index),
                         EU))
                 .toList();
         cluster = new Cluster(

@@ -143,6 +143,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public boolean pollLoadProgress() {
+        return delegate.pollLoadProgress();
+    }
+
+    @Override
     public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
         return delegate.readHeader(digestHigh, digestLow, target);
     }

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.read;
 
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.LoadStatus;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
@@ -42,6 +43,8 @@ public final class Loader implements AutoCloseable {
     private final List<WorkQueue> queues = new ArrayList<>();
     private final int[] pendingCounts = new int[QUEUE_COUNT];
     private final Set<Range> missedRanges = new LinkedHashSet<>();
+    private int pendingBatchCount;
+    private boolean hasFinishedBatch;
 
     public Loader(Disk disk, SegmentFiles files, ExtentSource source) {
         this.files = files;
@@ -72,6 +75,13 @@ public final class Loader implements AutoCloseable {
         }
         submitRanges(onLoaded);
         return LoadStatus.LOADING;
+    }
+
+    /** Implements {@link RecordStore#pollLoadProgress}. */
+    public boolean pollLoadProgress() {
+        boolean hasProgress = hasFinishedBatch || pendingBatchCount == 0;
+        hasFinishedBatch = false;
+        return hasProgress;
     }
 
     /** Adds what a trial missed, and what it would probably miss next, so that few reads need a second round. */
@@ -107,8 +117,11 @@ public final class Loader implements AutoCloseable {
         for (List<Range> batch : batches) {
             int queueIndex = findShortestQueue();
             pendingCounts[queueIndex] += batch.size();
+            pendingBatchCount++;
             queues.get(queueIndex).execute(() -> loadRanges(batch), () -> {
                 pendingCounts[queueIndex] -= batch.size();
+                pendingBatchCount--;
+                hasFinishedBatch = true;
                 if (--remainingCount[0] == 0) {
                     onLoaded.run();
                 }

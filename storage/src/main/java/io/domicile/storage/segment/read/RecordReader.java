@@ -95,6 +95,10 @@ public final class RecordReader implements AutoCloseable {
         return loader.loadRecords(reads, onLoaded);
     }
 
+    public boolean pollLoadProgress() {
+        return loader.pollLoadProgress();
+    }
+
     public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
         Customer customer = index.find(digestHigh, digestLow);
         if (customer == null || !customer.isPresent()) {

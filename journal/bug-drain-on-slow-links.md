@@ -1,0 +1,20 @@
+# A drain failed writes on slow links
+
+**Found by** a model that tested replication.
+
+**Symptom.** On links of 10 Mbit/s, 3 to 217 writes per drain ended as `outcome_unknown`, seconds after a merge.
+
+**Cause.** The entries that follow a merge went over the replication connection with a window of 4 MiB, which is 3.3 s
+of such a link. The acknowledgements for the groups that the new node already led waited behind them.
+
+**Fix.** `Replicator` sends an unpaced backlog above 1 MiB on the bulk connection. A first version sent its last MiB on
+the replication connection, which cost a round trip and changed the trace of a Raft script. A first test with one
+customer did not show the bug: it needs writes in several partitions and homes.
+
+**Test.** `DrainTest.drainOverSlowLinksFailsNoWrite`.
+
+**Cost.** Such a backlog shares its connection with copies. The effect on fast links was not measured.
+
+**Still open.** A copy takes half of a link. With writes at 60% of each link, their latency grew for 30 s, and 11 failed in
+the simulator even with the fix. The test therefore has 45%, at which it also fails without the fix. At 75% no write failed
+in one run.

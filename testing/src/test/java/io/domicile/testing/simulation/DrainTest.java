@@ -1,0 +1,119 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.Partition;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Drains the first node of a region onto a second one. */
+class DrainTest {
+    /** Sizes and rates are this fraction of the real ones, which leaves all times unchanged. */
+    private static final int SCALE = 32;
+
+    private static final int LINK_BYTES_PER_SECOND = 10_000_000 / Byte.SIZE / SCALE;
+    private static final int WRITE_INTERVAL_MILLIS = 90;
+    private static final int GROUP_COUNT = FaultScript.PARTITION_COUNT * Topology.REGION_COUNT;
+
+    @Test
+    void drainedShardHoldsNoPartitionInMemory() {
+        FaultScript.run(script -> {
+            SimulatedNode node = startDrain(script, 0);
+            script.waitUntil(() -> {
+                script.call(EU, script.createPut("key", "new"));
+                return isDrained(script, node);
+            });
+            script.runForMillis(Limits.RESIDENCE_EXPIRY_MILLIS);
+
+            assertThat(HeapSearch.findPath(node.findShard(0).shard, Partition.class))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void drainOverSlowLinksFailsNoWrite() {
+        // The writes of each home take 45% of its links.
+        int valueBytes = LINK_BYTES_PER_SECOND * WRITE_INTERVAL_MILLIS * Topology.REGION_COUNT / 1_000 * 45 / 100;
+        FaultScript.runWithNeighbors(
+                GROUP_COUNT, FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes() / SCALE), script -> {
+                    for (Customer neighbor : script.neighbors) {
+                        Rehome.Builder rehome = Rehome.newBuilder()
+                                .setHome((neighbor.index() - 1) / FaultScript.PARTITION_COUNT)
+                                .setPinned(true);
+                        script.await(script.startUnrecordedCall(
+                                neighbor.createRequest().setRehome(rehome).build()));
+                    }
+                    for (int index = 0; index < 50 * GROUP_COUNT; index++) {
+                        script.await(startWrite(script, valueBytes, index));
+                    }
+                    script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
+                            LINK_BYTES_PER_SECOND,
+                            (from, to) ->
+                                    from.jurisdiction == EU && to.jurisdiction == EU && from.region != to.region));
+                    long startMillis = script.getNowMillis();
+                    assertThat(countFailedWrites(
+                                    script, valueBytes, () -> script.getNowMillis() - startMillis > 20_000))
+                            .as("before the drain")
+                            .isZero();
+
+                    SimulatedNode node = startDrain(script, 0);
+                    assertThat(countFailedWrites(script, valueBytes, () -> isDrained(script, node)))
+                            .as("failed writes")
+                            .isZero();
+                });
+    }
+
+    /** Stops writing at the first failure. */
+    private static long countFailedWrites(FaultScript script, int valueBytes, BooleanSupplier isFinished) {
+        List<CompletableFuture<Response>> writes = new ArrayList<>();
+        while (!isFinished.getAsBoolean()
+                && writes.stream()
+                        .noneMatch(write -> write.isDone() && write.join().hasFailure())) {
+            assertThat(writes).hasSizeLessThan(20_000);
+            writes.add(startWrite(script, valueBytes, writes.size() % (10 * GROUP_COUNT)));
+            script.runForMillis(WRITE_INTERVAL_MILLIS);
+        }
+        return writes.stream().map(script::await).filter(Response::hasFailure).count();
+    }
+
+    private static CompletableFuture<Response> startWrite(FaultScript script, int valueBytes, int index) {
+        Request.Builder write = script.neighbors.get(index * 7 % GROUP_COUNT).createRequest();
+        write.getTransactionBuilder()
+                .addOperationsBuilder()
+                .setType(OperationType.OPERATION_TYPE_PUT)
+                .setKey(ByteString.copyFromUtf8("document/" + index))
+                .setValue(ByteString.copyFromUtf8("v".repeat(valueBytes)));
+        return script.startUnrecordedCall(write.build());
+    }
+
+    private static SimulatedNode startDrain(FaultScript script, int region) {
+        SimulatedNode node = script.getNode(EU, region);
+        Machine spare = script.cluster.listSpares(EU).stream()
+                .filter(machine -> machine.region == region)
+                .findFirst()
+                .orElseThrow();
+        NodeAddress address = new NodeAddress(spare.name, spare.name, 1, 2, 3);
+        MapEditor editor = new MapEditor(script.cluster, EU);
+        editor.addEdit("add", false, (topology, _) -> MapEdits.addNode(topology, "eu-" + (region + 1), address));
+        editor.addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+        return node;
+    }
+
+    private static boolean isDrained(FaultScript script, SimulatedNode node) {
+        return script.listGroups(node).isEmpty();
+    }
+}
