@@ -73,8 +73,8 @@ class OpenApiTest {
                                         case OPERATE -> "admin";
                                     });
                     assertThat(operation.get("responses").has("403"))
-                            .as(path)
-                            .isEqualTo(permission != Permission.MONITOR);
+                            .as("403 of %s, which any revoked user gets", path)
+                            .isTrue();
                     assertThat(operation
                                     .path("parameters")
                                     .valueStream()
