@@ -7,7 +7,7 @@ their volumes served an empty jurisdiction. A customer who had moved away was cr
 
 **Cause.** The marker of the first start was the only memory of it, and could not be deleted.
 
-**Fix.** A session that may create partitions says so to its witnesses. One that remembers another disk of that node calls it
+**Fix.** A witness that remembers another disk of a node calls a disk of a new cluster
 stale, so the node behaves like any empty one. A late answer stops it too. Witnesses no longer remember a disk that never had
 state, so a jurisdiction that never formed can start again, and empty disks cannot displace the record of the real one.
 
@@ -19,4 +19,4 @@ jurisdiction serves until one does. `repeatedBootstrapWithoutWitnessesCreatesNoP
 
 **Tests.** `BootstrapTest.repeatedBootstrapOfAllRegionsCreatesNoPartition` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
 
-**Cost.** Two new fields in disk reports.
+**Cost.** A new field in disk reports.

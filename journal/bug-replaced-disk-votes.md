@@ -11,7 +11,7 @@ of last use. Witnesses never compared two disks.
 
 **Fix.** `PeerDiskRecord` alone decides. It stores every other disk that the node used before the last session: those that it
 met, those of its holder sets, and those that the session names. A first design stored only the disks that the peer had met,
-which a peer on a new disk lacks. Reports to the witnesses name the same disks, and a witness ends their lineages. An empty
+which a peer on a new disk lacks. A witness ends all other lineages of a node once its peers have accepted one. An empty
 disk ends nothing there, or one start of all nodes without their volumes would need `region recover`.
 
 **Tests.** `ReplacedDiskTest.secondDiskDoesNotVoteAfterFirstHasReturned`, `ForeignWitnessTest.returnToReplacedDiskIsRevealed`, and

@@ -75,9 +75,6 @@ public final class Shard {
             components.purger.requestPurge();
             listener.handleDurableStart();
         });
-        if (components.bootstrap.isRequired() && !components.hasReplicatedState()) {
-            components.session.markBootstrapping();
-        }
     }
 
     /**
@@ -207,6 +204,11 @@ public final class Shard {
     /** Returns the heap that the shard would need in addition if a region went down now. */
     public long getHeapReserveBytes() {
         return components.logRetention.getReserveBytes();
+    }
+
+    /** Notes that the host opens its ports now, before which no peer or witness could report an old disk. */
+    public void notifyListening() {
+        components.session.restartTimeout();
     }
 
     /** Stops campaigning and hands every leadership over. */

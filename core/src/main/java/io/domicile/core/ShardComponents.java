@@ -171,7 +171,7 @@ final class ShardComponents {
                 peers,
                 border::sendToNode,
                 this::hasReplicatedState,
-                () -> holders.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId()),
+                () -> !partitions.getGroups().stream().allMatch(RaftGroup::isRecovering),
                 callbacks::distrustDisk);
         moveDriver = createMoveDriver(network, volume, signer, router);
         locator = new Locator(localShard, settings, clock, random, border);
@@ -338,7 +338,7 @@ final class ShardComponents {
                 borderInbox);
     }
 
-    boolean hasReplicatedState() {
+    private boolean hasReplicatedState() {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 }

@@ -278,6 +278,7 @@ public final class DomicileServer implements AutoCloseable {
 
         PortLimits limits = PortLimits.createForProcess("port");
         limits.startShedding(handshakeLoops);
+        shards.forEach(ShardRunner::notifyListening);
         bindShardPort(
                 "port",
                 setup.node.port(),

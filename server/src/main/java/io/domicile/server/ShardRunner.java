@@ -199,6 +199,10 @@ final class ShardRunner implements ShardInput {
         });
     }
 
+    void notifyListening() {
+        postEvent(shard::notifyListening);
+    }
+
     /** Starts to hand over every leadership. */
     void beginShutdown() {
         postEvent(shard::beginShutdown);

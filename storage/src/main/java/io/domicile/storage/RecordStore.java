@@ -331,10 +331,11 @@ public interface RecordStore extends AutoCloseable {
     long getCommitNumber();
 
     /**
-     * Makes the store {@link #isDamaged} if it was opened at a commit below {@code commitNumber}. Its next commit then
-     * has a higher number. The call precedes every change.
+     * Makes the store {@link #isDamaged} if it was opened at a commit below {@code commitNumber}. Its next commit
+     * exceeds {@code highestCommitNumber}, so that files which were once missing cannot return and pass for newer ones.
+     * The call precedes every change.
      */
-    void requireCommitNumber(long commitNumber);
+    void requireCommitNumber(long commitNumber, long highestCommitNumber);
 
     /** Releases resources without making anything durable. */
     @Override

@@ -364,7 +364,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public void requireCommitNumber(long commitNumber) {
+    public void requireCommitNumber(long commitNumber, long highestCommitNumber) {
         // Memory has no older copy.
     }
 

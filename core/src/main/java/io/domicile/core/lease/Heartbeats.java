@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Heartbeats {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
     private static final int HEARTBEATS_PER_SUPPORT_TIME = 8;
+    private static final long NO_DISK_ID = 0;
 
     /** Counted in ticks, because after a pause of this process every peer appears silent for one round trip. */
     private static final int ISOLATION_TICK_COUNT = 15;
@@ -335,6 +336,7 @@ public final class Heartbeats {
         groups.getGroups().forEach(group -> group.resetSession(peer.getNodeId()));
         RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
         List<Long> earlierDiskIds = listener.listEarlierDiskIds(peer.getNodeId(), peer.getDiskId());
+        List<Long> usedDiskIds = listener.listOtherDiskIds(peer.getNodeId(), NO_DISK_ID);
         if (reason != null) {
             if (link.rejection == null || link.rejection.getSession() != newSession) {
                 LOG.warn("{}: rejects the disk of node id {}: {}", localShard, peer.getNodeId(), reason);
@@ -343,13 +345,13 @@ public final class Heartbeats {
                     .setSession(newSession)
                     .setReason(reason)
                     .build();
-        } else if (peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds)) {
+        } else if (peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds, usedDiskIds)) {
             LOG.warn("{}: node id {} started from an old disk state and must recover", localShard, peer.getNodeId());
             counters.count(Counter.STALE_DISKS_DETECTED);
             link.staleSession = newSession;
         } else {
             link.rejection = null;
-            peer.establishSession(newSession, reply, listener.listOtherDiskIds(peer.getNodeId(), reply.getDiskId()));
+            peer.establishSession(newSession, reply, usedDiskIds);
         }
     }
 

@@ -48,17 +48,9 @@ public final class Bootstrap {
      * recover like a disk that has lost state, and one real loss in another region would need an operator.
      */
     public boolean isPending(Partition partition) {
-        return mayBecomeFirstHolder(partition) && session.isSettled();
-    }
-
-    /** Returns whether a partition {@link #isPending}, or will be once the session has settled. */
-    public boolean isRequired() {
-        return partitions.getAll().stream().anyMatch(this::mayBecomeFirstHolder);
-    }
-
-    private boolean mayBecomeFirstHolder(Partition partition) {
         return isFormattedForNewCluster()
                 && hasEmptyGroup(partition)
+                && session.isSettled()
                 && partition.getReplicas().getLocalId() <= Topology.REGION_COUNT
                 && !replacedPartitions.get(partition.getIndex());
     }

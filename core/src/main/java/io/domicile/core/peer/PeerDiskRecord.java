@@ -30,6 +30,7 @@ public final class PeerDiskRecord {
     private long persistedPosition;
     private long nextPersistenceMillis;
     private boolean outdated;
+    private boolean listsSupersededDisks;
 
     PeerDiskRecord(Durability durability, int nodeId) {
         this.durability = durability;
@@ -45,14 +46,17 @@ public final class PeerDiskRecord {
      * disk is a later one: it recovers with the voters alone, so a learner or a former peer can first meet it trusted.
      *
      * @param earlierDiskIds the disks that precede the known one in a local holder set
+     * @param usedDiskIds all disks of the node in the local holder sets
      */
-    public boolean isStale(long newSession, HeartbeatReply reply, List<Long> earlierDiskIds) {
+    public boolean isStale(long newSession, HeartbeatReply reply, List<Long> earlierDiskIds, List<Long> usedDiskIds) {
         if (session == 0 || newSession == session || reply.getUntrusted()) {
             return false;
         }
         if (reply.getDiskId() != diskId) {
             return !outdated
-                    && (supersededDiskIds.contains(reply.getDiskId()) || earlierDiskIds.contains(reply.getDiskId()));
+                    && (supersededDiskIds.contains(reply.getDiskId())
+                            || earlierDiskIds.contains(reply.getDiskId())
+                            || (!listsSupersededDisks && usedDiskIds.containsAll(List.of(diskId, reply.getDiskId()))));
         }
         Lineage reported = reply.getLineage();
         if (reported.getId() == lineage.getId()) {
@@ -83,6 +87,7 @@ public final class PeerDiskRecord {
         supersededDiskIds.remove(reply.getDiskId());
         durablePosition = newSession == session ? durablePosition : reply.getStartPosition();
         outdated = false;
+        listsSupersededDisks = true;
         session = newSession;
         int recoveryCount = Math.max(
                 reply.getLineage().getRecoveryCount(), reply.getDiskId() == diskId ? lineage.getRecoveryCount() : 0);
@@ -117,19 +122,25 @@ public final class PeerDiskRecord {
                 .setSession(session)
                 .setLineage(lineage)
                 .setOutdated(outdated)
+                .setListsSupersededDisks(listsSupersededDisks)
                 .setDurablePosition(durablePosition)
                 .addAllSupersededDiskIds(supersededDiskIds);
         durability.appendUnreported(LogRecord.newBuilder().setPeerDisk(disk).build());
     }
 
     public void restoreRecord(PeerDisk disk) {
+        // In an older format, only the sequence of records shows the earlier disks.
+        if (session != 0) {
+            supersededDiskIds.add(diskId);
+        }
+        listsSupersededDisks = disk.getListsSupersededDisks();
         session = disk.getSession();
         diskId = disk.getDiskId();
         lineage = disk.getLineage();
         outdated = disk.getOutdated();
         durablePosition = disk.getDurablePosition();
         persistedPosition = durablePosition;
-        supersededDiskIds.clear();
         supersededDiskIds.addAll(disk.getSupersededDiskIdsList());
+        supersededDiskIds.remove(diskId);
     }
 }

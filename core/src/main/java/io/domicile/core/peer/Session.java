@@ -25,10 +25,10 @@ public final class Session {
     private long id;
     private long startPosition;
     private long startMillis;
+    private long timeoutStartMillis;
     private boolean untrusted;
     private boolean confirmed;
     private boolean confirmedByWitnesses;
-    private boolean bootstrapping;
     private boolean open;
 
     public Session(
@@ -52,7 +52,6 @@ public final class Session {
         // A rollback cannot make an untrusted disk less trustworthy.
         confirmed = diskUntrusted;
         confirmedByWitnesses = false;
-        bootstrapping = false;
         if (untrusted) {
             lineage = Lineage.newBuilder()
                     .setId(newId)
@@ -67,6 +66,7 @@ public final class Session {
             if (id == newId) {
                 open = true;
                 startMillis = clock.getNowMillis();
+                restartTimeout();
             }
             onOpen.run();
         });
@@ -100,13 +100,14 @@ public final class Session {
         return open;
     }
 
-    /** Notes that this session may create the partitions of a new cluster. */
-    public void markBootstrapping() {
-        bootstrapping = true;
+    /** Gives peers and witnesses the whole timeout from now on. */
+    public void restartTimeout() {
+        timeoutStartMillis = clock.getNowMillis();
     }
 
-    boolean isBootstrapping() {
-        return bootstrapping;
+    /** Returns whether the session started untrusted, or {@link #confirmDisk} has succeeded. */
+    boolean isConfirmed() {
+        return confirmed;
     }
 
     /** Notes that every witness has answered, and found no sign of an old disk. */
@@ -127,7 +128,9 @@ public final class Session {
      * and every reachable peer and witness has had time to report an old disk.
      */
     public boolean isSettled() {
-        long ageMillis = clock.getNowMillis() - startMillis;
-        return open && ageMillis >= settings.supportMillis() && (confirmed || ageMillis >= WITNESS_TIMEOUT_MILLIS);
+        long nowMillis = clock.getNowMillis();
+        return open
+                && nowMillis - startMillis >= settings.supportMillis()
+                && (confirmed || nowMillis - timeoutStartMillis >= WITNESS_TIMEOUT_MILLIS);
     }
 }

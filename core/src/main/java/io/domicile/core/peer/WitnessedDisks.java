@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A {@link Peer} takes part in every recovery, so it can order the disks and lineages of a node. A witness may miss
  * any of them, so it compares positions only within one lineage of one disk, where only a rollback lowers them. A lineage
- * ends when a report names it as its parent, or its disk as superseded. An unknown lineage is never stale.
+ * ends when a report names it as its parent, or the peers have accepted another one.
  *
  * <p>A node whose disk has had state does not belong to a new cluster, so its bootstrap on another disk is stale too.
  */
 public final class WitnessedDisks {
-    private static final int MAX_LINEAGES_PER_NODE = 8;
+    private static final int MAX_LINEAGES_PER_NODE = 64;
 
     /** The position of a lineage that has a successor: every later start in it is a rollback. */
     private static final long ENDED_POSITION = Long.MAX_VALUE;
@@ -61,27 +61,22 @@ public final class WitnessedDisks {
                 && known.getSession() != report.getSession()
                 && report.getStartPosition() < known.getDurablePosition();
         List<Key> knownKeys = listKeys(nodeId);
-        List<Long> knownDiskIds = knownKeys.stream().map(Key::diskId).toList();
-        boolean repeatsBootstrap =
-                report.getBootstrapping() && knownDiskIds.stream().anyMatch(id -> id != report.getDiskId());
-        if (isRolledBack || repeatsBootstrap) {
+        // Only a node's first disk has a lineage without a parent. Any other is from a repeated bootstrap.
+        boolean precedesKnownLineages = known == null && !report.hasParentLineageId() && !knownKeys.isEmpty();
+        if (isRolledBack || precedesKnownLineages) {
             counters.count(Counter.STALE_DISKS_DETECTED);
             return reply.setStale(true);
         }
         // A disk that has never had state has nothing to lose, and is no reason to refuse a later bootstrap.
-        if (report.getEmpty() && !knownDiskIds.contains(report.getDiskId())) {
+        if (report.getEmpty() && knownKeys.stream().noneMatch(key -> key.diskId() == report.getDiskId())) {
             return reply;
         }
         if (report.hasParentLineageId()) {
             endLineage(new Key(nodeId, report.getDiskId(), report.getParentLineageId()));
         }
-        if (report.getSupersededDiskIdsCount() > 0) {
-            // The first lineage of a new cluster's disk has id 0, so it can be ended although it was never reported
-            // here.
-            endLineage(new Key(nodeId, report.getSupersededDiskIds(0), 0));
-            knownKeys.stream()
-                    .filter(key -> report.getSupersededDiskIdsList().contains(key.diskId()))
-                    .forEach(this::endLineage);
+        // If another lineage has reported more recently, this report may be a delayed one.
+        if (report.getAccepted() && (known == null || isLatest(knownKeys, new Key(reported)))) {
+            knownKeys.stream().filter(key -> !key.equals(new Key(reported))).forEach(this::endLineage);
         }
         raisePosition(reported);
         return reply;
@@ -113,6 +108,14 @@ public final class WitnessedDisks {
             unsavedDisks.put(key, disk);
             restoreDisk(disk);
         }
+    }
+
+    /** Returns whether every lineage that follows {@code key} in {@code keys} has ended. */
+    private boolean isLatest(List<Key> keys, Key key) {
+        return keys.stream()
+                .skip(keys.indexOf(key) + 1L)
+                .map(this::findDisk)
+                .allMatch(disk -> disk == null || disk.getDurablePosition() == ENDED_POSITION);
     }
 
     private void endLineage(Key key) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Exchanges durable positions with shards of other jurisdictions. If all disks of a jurisdiction are rolled back
@@ -33,7 +32,7 @@ public final class Witnesses {
     private final WitnessedDisks witnessedDisks;
     private final BiConsumer<Integer, BorderMessage.Builder> sender;
     private final BooleanSupplier hasReplicatedState;
-    private final Supplier<List<Long>> supersededDiskIds;
+    private final BooleanSupplier hasTrustedReplica;
     private final Runnable onOldDisk;
 
     /** By the node id of each present or former witness, the highest position of this session that it has answered. */
@@ -48,7 +47,7 @@ public final class Witnesses {
      *
      * @param sender sends a message to a node of another jurisdiction
      * @param hasReplicatedState whether the shard has anything that belongs to an incarnation
-     * @param supersededDiskIds this node's other disks in the holder sets
+     * @param hasTrustedReplica whether any group of the shard is not recovering
      * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
      */
     public Witnesses(
@@ -61,7 +60,7 @@ public final class Witnesses {
             Peers peers,
             BiConsumer<Integer, BorderMessage.Builder> sender,
             BooleanSupplier hasReplicatedState,
-            Supplier<List<Long>> supersededDiskIds,
+            BooleanSupplier hasTrustedReplica,
             Runnable onOldDisk) {
         this.localShard = localShard;
         this.clock = clock;
@@ -71,7 +70,7 @@ public final class Witnesses {
         this.session = session;
         this.sender = sender;
         this.hasReplicatedState = hasReplicatedState;
-        this.supersededDiskIds = supersededDiskIds;
+        this.hasTrustedReplica = hasTrustedReplica;
         this.onOldDisk = onOldDisk;
         witnessedDisks = peers.getWitnessedDisks();
         updateWitnesses();
@@ -164,8 +163,7 @@ public final class Witnesses {
                 .setStartPosition(session.getStartPosition())
                 .setDurablePosition(durability.getReportedPosition())
                 .setEmpty(!hasReplicatedState.getAsBoolean())
-                .setBootstrapping(session.isBootstrapping())
-                .addAllSupersededDiskIds(session.isSettled() ? supersededDiskIds.get() : List.of());
+                .setAccepted(session.isConfirmed() && hasTrustedReplica.getAsBoolean());
         return session.getLineage().getRecoveryCount() > 0
                 ? report.setParentLineageId(session.getLineage().getParentId())
                 : report;

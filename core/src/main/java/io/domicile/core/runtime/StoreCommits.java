@@ -25,7 +25,7 @@ public final class StoreCommits {
 
     /** Marks the store as damaged if it lacks the last commit of a log that starts at {@code firstPosition}. */
     public void finishReplay(long firstPosition) {
-        store.requireCommitNumber(lastCommit.getCommitNumber());
+        store.requireCommitNumber(lastCommit.getCommitNumber(), lastCommit.getHighestCommitNumber());
         coversLogStart = lastCommit.getLogPosition() >= firstPosition;
         lastCommit = lastCommit.toBuilder().setLogPosition(firstPosition).build();
     }
@@ -40,8 +40,10 @@ public final class StoreCommits {
 
     /** Appends the store's durable commit number. */
     public void persistCommit() {
-        lastCommit =
-                lastCommit.toBuilder().setCommitNumber(store.getCommitNumber()).build();
+        lastCommit = lastCommit.toBuilder()
+                .setCommitNumber(store.getCommitNumber())
+                .setHighestCommitNumber(Math.max(lastCommit.getHighestCommitNumber(), store.getCommitNumber()))
+                .build();
         durability.append(LogRecord.newBuilder().setStoreCommit(lastCommit).build());
     }
 

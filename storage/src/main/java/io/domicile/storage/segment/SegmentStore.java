@@ -458,13 +458,12 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void requireCommitNumber(long commitNumber) {
+    public void requireCommitNumber(long commitNumber, long highestCommitNumber) {
         if (getCommitNumber() < commitNumber) {
             damageMarker.create();
             damaged = true;
-            // The files of the missing commit may return later, and must not pass for a newer state then.
-            storage.log().setMinNextCommitNumber(commitNumber + 1);
         }
+        storage.log().setMinNextCommitNumber(highestCommitNumber + 1);
     }
 
     @Override

@@ -29,7 +29,6 @@ class BorderRulesTest {
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.data.mutations",
-                        "disk_report.superseded_disk_ids",
                         "inventory_reply.customers",
                         "inventory_reply.customers.moves",
                         "inventory_reply.customers.other_source_attempts",

@@ -124,6 +124,26 @@ class BootstrapTest {
     }
 
     @Test
+    void witnessStopsRepeatedBootstrapAfterRestart() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.runForMillis(1_500);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            script.cluster.monitor.acceptDataLoss(EU);
+            nodes.forEach(BootstrapTest::restartOnNewDisk);
+            script.runForMillis(5_000);
+            nodes.forEach(node -> node.holdDown(false));
+            script.runForMillis(5_000);
+            script.healLinks();
+
+            nodes.forEach(SimulatedNode::release);
+
+            script.runForMillis(3_000);
+            assertRecovering(script, nodes);
+        });
+    }
+
+    @Test
     void jurisdictionThatNeverFormedCanBootstrapOnOtherDisks() {
         FaultScript.runFromFirstStart(
                 ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {

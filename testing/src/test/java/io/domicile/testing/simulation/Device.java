@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -44,8 +45,11 @@ final class Device {
     /** The disk id under which an operator has attested that all former disks of this node are destroyed, or null. */
     Long retiredPlaceholderId;
 
+    /** The shards whose store files a fault has replaced, until a start finds their store undamaged. */
+    final BitSet incompleteStores = new BitSet();
+
+    boolean wasEverDistrusted;
     boolean corrupted;
-    boolean hasLostStoreFiles;
     boolean syncFailurePending;
     boolean hasFailedSync;
     boolean hasTransientReadErrors;
@@ -55,6 +59,10 @@ final class Device {
         this.machine = machine;
         this.diskId = diskId;
         this.disk = disk;
+    }
+
+    boolean isInFirstLineage() {
+        return !wasEverDistrusted;
     }
 
     boolean containsMarker(Customer customer) {

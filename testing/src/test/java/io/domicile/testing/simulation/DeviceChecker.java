@@ -25,7 +25,8 @@ final class DeviceChecker {
         require(
                 !device.hasTransientReadErrors
                         || device.corrupted
-                        || !(recoveredLog.isDamaged() || (recoveredStore.isDamaged() && !device.hasLostStoreFiles)),
+                        || !(recoveredLog.isDamaged()
+                                || (recoveredStore.isDamaged() && !device.incompleteStores.get(shardIndex))),
                 Invariant.DURABILITY,
                 () -> "shard " + shardIndex + " reports damage after transient read errors on " + device);
         // A store may notice more latent damage at a second recovery.

@@ -40,7 +40,8 @@ final class DiskLossInjector {
     private static final int MAX_SWAP_GAP_MILLIS = 2_000;
 
     /** An earlier state of a node, with the maps that it had. {@code installation} runs while the node is down. */
-    private record OldState(String kind, Topology topology, boolean isFlagged, Runnable installation) {}
+    private record OldState(
+            String kind, Topology topology, boolean isFlagged, boolean isFirstLineage, Runnable installation) {}
 
     private final Cluster cluster;
     private final EventQueue events;
@@ -162,6 +163,7 @@ final class DiskLossInjector {
                 flagged ? "flagged_restore" : "unflagged_restore",
                 topology,
                 flagged || node.isUntrusted(),
+                device.isInFirstLineage(),
                 () -> restoreSnapshot(device, snapshot, topology));
         scheduleReturn(node, state, downMillis, true, _ -> {});
     }
@@ -181,7 +183,7 @@ final class DiskLossInjector {
                 restoreSnapshot(device, copy, device.topology);
                 // Files of one directory that do not belong together fail their checksums.
                 device.corrupted |= splitsDirectories;
-                device.hasLostStoreFiles = true;
+                device.incompleteStores.set(0, device.topology.shardCount());
                 node.markUntrusted();
             }
         });
@@ -192,7 +194,8 @@ final class DiskLossInjector {
         Device device = node.getDevice();
         SimulatedDisk.Snapshot source =
                 random.nextBoolean() ? device.disk.takeSnapshot() : SimulatedDisk.Snapshot.EMPTY;
-        String directory = SimulatedShard.getStoreDirectory(random.nextInt(device.topology.shardCount())) + "/";
+        int shardIndex = random.nextInt(device.topology.shardCount());
+        String directory = SimulatedShard.getStoreDirectory(shardIndex) + "/";
         events.scheduleMillis(drawLogUniform(random, 20, 4_000), () -> {
             if (mayLoseStateLater(node, device)) {
                 beginLoss(node, "store_loss", downMillis);
@@ -200,7 +203,7 @@ final class DiskLossInjector {
                         device,
                         device.disk.takeSnapshot().replaceFiles(path -> path.startsWith(directory), source),
                         device.topology);
-                device.hasLostStoreFiles = true;
+                device.incompleteStores.set(shardIndex);
             }
         });
     }
@@ -228,10 +231,11 @@ final class DiskLossInjector {
         }
         Device device = node.getDevice();
         boolean[] wasUntrusted = {false};
-        OldState state = new OldState("replaced_disk_return", spare.topology, isSpareUntrusted, () -> {
-            wasUntrusted[0] = node.isUntrusted();
-            node.reinstallDevice(spare);
-        });
+        OldState state =
+                new OldState("replaced_disk_return", spare.topology, isSpareUntrusted, spare.isInFirstLineage(), () -> {
+                    wasUntrusted[0] = node.isUntrusted();
+                    node.reinstallDevice(spare);
+                });
         scheduleReturn(node, state, downMillis, false, remainingMillis -> {
             if (node.getDevice() == spare) {
                 events.scheduleMillis(
@@ -254,8 +258,8 @@ final class DiskLossInjector {
             SimulatedNode node, OldState state, int downMillis, boolean isSameDisk, IntConsumer onDecided) {
         int jurisdiction = node.machine.jurisdiction;
         Device device = node.getDevice();
-        boolean hasWitnesses = isSameDisk && unrecoveredNodes[jurisdiction] != node;
-        LaterStateObservers observers = new LaterStateObservers(cluster, node);
+        boolean isPresentLineage = isSameDisk && unrecoveredNodes[jurisdiction] != node;
+        LaterStateObservers observers = new LaterStateObservers(cluster, node, isPresentLineage, state.isFirstLineage);
         int delayMillis = drawLogUniform(random, 200, 6_000);
         SimulatedNode lagging = Draws.drawElement(random, cluster.listNodes(jurisdiction));
         if (lagging != node) {
@@ -263,7 +267,6 @@ final class DiskLossInjector {
         }
         events.scheduleMillis(delayMillis, () -> {
             List<SimulatedNode> detectors = observers.finishObservation().stream()
-                    .filter(observer -> hasWitnesses || observer.node.machine.jurisdiction == jurisdiction)
                     .filter(observer -> isReachableAtStart(observer, node, state.topology))
                     .map(observer -> observer.node)
                     .toList();

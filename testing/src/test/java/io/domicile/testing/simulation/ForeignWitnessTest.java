@@ -79,6 +79,61 @@ class ForeignWitnessTest {
         });
     }
 
+    @Test
+    void rejectedDiskDoesNotEndLineageOfCurrentOne() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            Device first = node.getDevice();
+            node.holdDown(true);
+            node.replaceDevice(false);
+            Device second = node.getDevice();
+            for (Device device : List.of(second, first)) {
+                node.reinstallDevice(device);
+                node.release();
+                script.waitUntilSettled();
+                script.runForMillis(REPORT_MILLIS);
+                node.holdDown(true);
+            }
+            script.getNode(EU, 1).holdDown(true);
+            script.getNode(EU, 2).holdDown(true);
+            node.reinstallDevice(second);
+            // A shard logs its clocks once per minute, and then reports its position again.
+            node.release();
+            script.runForMillis(70_000);
+            node.holdDown(true);
+
+            node.reinstallDevice(first);
+            node.release();
+            script.runForMillis(3_000);
+
+            assertThat(script.listGroups(node)).noneMatch(GroupStatus::getRecovering);
+        });
+    }
+
+    @Test
+    void rollbackAcrossTwoUnwitnessedRecoveriesIsRevealed() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            Runnable rollback = takeSnapshots(List.of(node));
+            for (int count = 0; count < 2; count++) {
+                node.holdDown(true);
+                node.markUntrusted();
+                node.release();
+                script.runForMillis(5_000);
+            }
+            script.healLinks();
+            script.runForMillis(REPORT_MILLIS);
+            script.getNode(EU, 1).holdDown(true);
+            script.getNode(EU, 2).holdDown(true);
+            rollback.run();
+
+            node.release();
+
+            assertDistrustedBeforeService(script, List.of(node));
+        });
+    }
+
     /** The later state is known to the former witnesses alone. */
     @Test
     void rollbackIsRevealedAfterGrowthAbroad() {

@@ -34,14 +34,21 @@ final class LaterStateObservers implements SimulatedShard.FrameListener {
 
     private final Cluster cluster;
     private final SimulatedNode node;
+    private final boolean isPresentLineage;
+    private final boolean isFirstLineage;
     private final int startCount;
     private final int lossCount;
     private final Map<SimulatedShard, Long> positions = new HashMap<>();
     private final Map<SimulatedShard, PeerFrame> lastHeartbeats = new HashMap<>();
     private final Map<SimulatedShard, Observation> observations = new LinkedHashMap<>();
 
-    /** Starts to watch the frames of {@code node}. */
-    LaterStateObservers(Cluster cluster, SimulatedNode node) {
+    /**
+     * Starts to watch the frames of {@code node}. A witness can order two states of one lineage, and knows that a node's
+     * first lineage precedes all others.
+     */
+    LaterStateObservers(Cluster cluster, SimulatedNode node, boolean isPresentLineage, boolean isFirstLineage) {
+        this.isPresentLineage = isPresentLineage;
+        this.isFirstLineage = isFirstLineage;
         this.cluster = cluster;
         this.node = node;
         startCount = node.getStartCount();
@@ -63,7 +70,13 @@ final class LaterStateObservers implements SimulatedShard.FrameListener {
         }
         if (crossesBorder) {
             BorderMessage message = Slice.copyOf(frame).parseMessage(BorderMessage.parser());
-            if (sender.node == node && message.hasDiskReport() && node.hasJoinedCluster()) {
+            boolean isComparable = (isPresentLineage && node.lossCount == lossCount)
+                    || (isFirstLineage && message.getDiskReport().hasParentLineageId());
+            if (sender.node == node
+                    && message.hasDiskReport()
+                    && isComparable
+                    && !message.getDiskReport().getEmpty()
+                    && node.hasJoinedCluster()) {
                 observePosition(
                         sender, message.getDiskReport().getDurablePosition(), receiver, WITNESS_STORAGE_TICK_COUNT);
             }
@@ -100,11 +113,9 @@ final class LaterStateObservers implements SimulatedShard.FrameListener {
         }
     }
 
-    /** A witness compares positions only within one lineage of one disk. */
     private boolean mustRemember(SimulatedShard observer) {
         Observation observation = observations.get(observer);
         return observation.lossCount == observer.node.lossCount
-                && (!observer.isStopped() || observer.log.getDurablePosition() >= observation.storedPosition)
-                && (observer.node.machine.jurisdiction == node.machine.jurisdiction || node.lossCount == lossCount);
+                && (!observer.isStopped() || observer.log.getDurablePosition() >= observation.storedPosition);
     }
 }

@@ -285,8 +285,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void requireCommitNumber(long commitNumber) {
-        delegate.requireCommitNumber(commitNumber);
+    public void requireCommitNumber(long commitNumber, long highestCommitNumber) {
+        delegate.requireCommitNumber(commitNumber, highestCommitNumber);
     }
 
     @Override

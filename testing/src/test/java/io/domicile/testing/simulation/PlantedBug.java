@@ -35,7 +35,7 @@ enum PlantedBug {
     VOTE_FROM_EMPTY_DISK("core.raft.Election", "if (!recovering) {", "{", Invariant.ONE_HOME, Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
             "core.lease.Heartbeats",
-            "peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds)",
+            "peer.getDiskRecord().isStale(newSession, reply, earlierDiskIds, usedDiskIds)",
             "false",
             Invariant.ONE_HOME,
             Invariant.HISTORY),

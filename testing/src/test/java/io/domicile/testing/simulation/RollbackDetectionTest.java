@@ -33,6 +33,9 @@ class RollbackDetectionTest {
             }
 
             node.release();
+            // The host opens its ports late too.
+            script.runForMillis(ANSWER_DELAY_MILLIS);
+            node.getShards().forEach(each -> each.shard.notifyListening());
             script.runForMillis(ANSWER_DELAY_MILLIS);
             script.healLinks();
             script.runForMillis(5_000);

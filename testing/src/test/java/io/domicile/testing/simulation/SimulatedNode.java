@@ -226,6 +226,7 @@ final class SimulatedNode implements DiskListener {
 
     @Override
     public void handleOldDisk() {
+        device.wasEverDistrusted = true;
         lossCount++;
         hasUndetectedRollback = false;
         shards.forEach(SimulatedShard::distrustDisk);

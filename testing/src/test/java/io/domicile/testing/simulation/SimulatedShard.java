@@ -107,6 +107,10 @@ final class SimulatedShard implements Network {
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
+        node.getDevice().wasEverDistrusted |= identity.untrusted() || store.isDamaged() || log.isDamaged();
+        if (!store.isDamaged()) {
+            node.getDevice().incompleteStores.clear(index);
+        }
     }
 
     static String getStoreDirectory(int shardIndex) {

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.storage.disk.SimulatedDisk.Snapshot;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that lacks entries which its own log has dropped is never served. */
 class StoreBehindLogTest {
@@ -39,6 +41,29 @@ class StoreBehindLogTest {
             assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::getRecovering);
             script.waitUntilSettled();
             assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    @Test
+    void missingStoreFilesAreDistrustedWhenTheyReturn() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            for (int index = 0; index < 30; index++) {
+                writeAndCheckpoint(script, "old");
+            }
+            Snapshot original = takeSnapshot(node);
+            restoreSnapshot(node, original.replaceFiles(STORE_FILES, Snapshot.EMPTY));
+            node.release();
+            script.runForMillis(200);
+            node.crash(false);
+            script.waitUntilSettled();
+            writeAndCheckpoint(script, "new");
+
+            restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, original));
+            node.release();
+
+            script.runForMillis(100);
+            assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::getRecovering);
         });
     }
 
@@ -95,6 +120,24 @@ class StoreBehindLogTest {
             script.recoverJurisdiction(EU, () -> {});
 
             assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    /** A copy that spans a restart can join the halves of two records, each in a segment file with valid checksums. */
+    @Test
+    @ExpectedToFail("The node refuses to start, and needs an empty disk")
+    void copyWithUndecodableLogRecordRecovers() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            node.findShard(0).log.append(new Slice().wrap(new byte[8]));
+            script.runForMillis(100);
+            node.holdDown(true);
+            node.markUntrusted();
+
+            node.release();
+
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
 

@@ -57,6 +57,22 @@ class TakeoverBalanceTest {
         });
     }
 
+    /** The delay changes which survivor notices first, and so whether the elections or the handovers divide the groups. */
+    @ParameterizedTest
+    @CsvSource({"0", "13", "26", "39"})
+    void busySurvivorsThatBothCampaignShareTheGroups(int delayMillis) {
+        FaultScript.run(script -> {
+            script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setUtilization(45));
+            script.runForMillis(2_000 + delayMillis);
+
+            script.getNode(EU, 0).machine.pause();
+            script.runForMillis(600);
+
+            assertThat(countTakenGroups(script, script.getNode(EU, 1))).isEqualTo(3);
+            assertThat(countTakenGroups(script, script.getNode(EU, 2))).isEqualTo(3);
+        });
+    }
+
     @Test
     void busySurvivorHandsGroupsOverBeforeItSendsAClaim() {
         FaultScript.run(script -> {

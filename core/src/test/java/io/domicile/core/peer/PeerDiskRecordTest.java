@@ -1,0 +1,47 @@
+package io.domicile.core.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.PeerDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Judges a session on disk 2 by the records of log format 4, which list no superseded disks. */
+class PeerDiskRecordTest {
+    private static final long NEW_SESSION = 8;
+    private static final HeartbeatReply REPLY =
+            HeartbeatReply.newBuilder().setDiskId(2).build();
+
+    @Test
+    void diskOfEarlierRecordIsStale() {
+        assertThat(replayRecords(1, 2, 1).isStale(NEW_SESSION, REPLY, List.of(), List.of(1L)))
+                .isTrue();
+    }
+
+    @Test
+    void holderBesideKnownDiskIsStale() {
+        assertThat(replayRecords(1).isStale(NEW_SESSION, REPLY, List.of(), List.of(1L, 2L)))
+                .isTrue();
+    }
+
+    @Test
+    void replacementThatWasNeverMetIsNotStale() {
+        assertThat(replayRecords(1).isStale(NEW_SESSION, REPLY, List.of(), List.of(1L)))
+                .isFalse();
+        assertThat(replayRecords(1).isStale(NEW_SESSION, REPLY, List.of(), List.of(2L)))
+                .isFalse();
+    }
+
+    private static PeerDiskRecord replayRecords(long... diskIds) {
+        // Replay and verdicts append nothing.
+        PeerDiskRecord record = new PeerDiskRecord(null, 0);
+        for (long diskId : diskIds) {
+            record.restoreRecord(PeerDisk.newBuilder()
+                    .setSession(NEW_SESSION - 1)
+                    .setDiskId(diskId)
+                    .build());
+        }
+        return record;
+    }
+}
