@@ -24,7 +24,8 @@ The second replaces a test that expected the mixed state.
 
 The simulator took recovered records on trust. `RecoveredHistory` now requires that a prefix of the logged writes produces them.
 That alone found nothing in 4,000 seeds of the old code, because none of their 661 disasters left a gap. So a survivor can now
-receive the logs of one region only. With that disaster in every run, 9 of 500 seeds closed a gap.
+receive the logs of one region only. With that disaster in every run, 9 of 500 seeds closed a gap. With the marks
+switched off, the check then failed at seeds 50 and 82; with them, both pass and restore one customer.
 
 **Cost.** Such a customer is unavailable until an operator acts, even if only its re-home was lost. Its restore is refused while
 its stored results exceed 8 MiB. The store's format version is 4.

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.Residence;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CustomerResolverTest {
     private static final int INCARNATION = 3;
@@ -122,6 +123,17 @@ class CustomerResolverTest {
         assertThat(second.getVersion()).isGreaterThan(first.getVersion() + 250_000);
         assertThat(second.getPlacement().getEpoch())
                 .isGreaterThan(first.getPlacement().getEpoch() + 25);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the range of attempts is too small for an offset from the clock",
+            withExceptions = AssertionError.class)
+    void repeatedIncarnationStartsAboveAttemptsOfItsFirstUse() {
+        long firstMillis = Instant.parse("2027-03-01T00:00:00Z").toEpochMilli();
+
+        assertThat(resolveResident(firstMillis + 60_000).getPlacement().getAttempt())
+                .isGreaterThan(resolveResident(firstMillis).getPlacement().getAttempt());
     }
 
     @Test
