@@ -11,3 +11,7 @@
 **Test.** `ImporterTest.resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun`.
 
 **Cost.** 35 s per resumption.
+
+**Open.** A model that tested the fix showed the same overwrite when the command is repeated without `--checkpoint`. Nothing then
+tells of the earlier run, and making every import wait was rejected. Conditional writes would fix it and were not tried.
+`ImporterTest.repetitionWithoutCheckpointFollowsDelayedWrites` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** Both bounded their requests by count, and not by bytes. The client fails after 300 ms without a quorum, and the commands took the first retryable error as final.
 
-**Fix.** `export` prefetches only pages of up to 32 KiB, and at most four larger ones. `import` has at most 8 MiB in flight. Both repeat a request for 30 s while it fails without effect.
+**Fix.** `export` prefetches only pages of up to 32 KiB and 128 records, and at most four larger ones. The first fix limited only the bytes, which do not count keys; a model that tested it exhausted the heap with values of one byte. `import` has at most 8 MiB in flight. Both repeat a request for 30 s while it fails without effect.
 
 **Test.** `ImportExportIT.exportsMoreDocumentsThanItsHeapHolds` and `outlastsShortLossOfQuorum`; `ImporterTest.sendsNoMoreBytesAtOnceThanSlowLinkTransmitsWithinTimeout`.
 
-**Cost.** A customer above 32 KiB takes one more request to export, with less concurrency.
+**Cost.** A customer above that size takes one more request to export, with less concurrency.

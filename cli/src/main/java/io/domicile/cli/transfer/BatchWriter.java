@@ -47,16 +47,27 @@ class BatchWriter {
                     () -> router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())));
         } else {
             // No hint is followed: the line says in which jurisdiction its contents belong.
-            Topology.Location location = locateHome(home);
-            Retries.sendRequest(() -> createAndWrite(
-                    router.getClient(location.jurisdiction().name()),
-                    batch,
-                    location.getRegion().name()));
+            String jurisdiction = locateHome(home).jurisdiction().name();
+            Retries.sendRequest(() -> {
+                DomicileClient client = router.getClient(jurisdiction);
+                return createAndWrite(client, batch, resolveHome(home, client.getTopology()));
+            });
         }
     }
 
+    /** Returns the name of {@code home} in {@code currentTopology}, which can be newer than the cluster directory's. */
+    String resolveHome(String home, Topology currentTopology) {
+        Topology.Location location = locateHome(home);
+        return currentTopology
+                .findJurisdiction(location.jurisdiction().name())
+                .orElseThrow()
+                .regions()
+                .get(location.regionIndex())
+                .name();
+    }
+
     /** Returns the region named {@code home}, or the one that has replaced it since the line was exported. */
-    Topology.Location locateHome(String home) {
+    private Topology.Location locateHome(String home) {
         return locationsByHome.computeIfAbsent(home, _ -> {
             Topology topology = router.getTopology();
             return topology.listRegions().stream()

@@ -40,6 +40,9 @@ final class Exporter {
 
     private static final ScanQuery FIRST_QUERY = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
 
+    /** The read limit counts only values, so the keys are bounded by their number. */
+    private static final ScanQuery PREFETCH_QUERY = FIRST_QUERY.withLimit(128);
+
     private final Router router;
     private final Executor executor;
     private final CheckedOutputStream output;
@@ -105,7 +108,7 @@ final class Exporter {
                         Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8).replace("\"", "")));
             }
             customers.add(new PendingCustomer(
-                    line, CompletableFuture.supplyAsync(() -> fetchFirstPage(line, PREFETCH_OPTIONS), executor)));
+                    line, CompletableFuture.supplyAsync(() -> fetchFirstPage(line, /* isPrefetch= */ true), executor)));
         }
         return new Window(customers, customerIds.getLineCount(), customerIds.getChecksum());
     }
@@ -141,7 +144,7 @@ final class Exporter {
                         .exceptionallyCompose(error -> error.getCause() instanceof DomicileException cause
                                         && cause.getCode() == ErrorCode.TOO_LARGE
                                 ? CompletableFuture.supplyAsync(
-                                        () -> fetchFirstPage(customer.line(), RequestOptions.DEFAULT), executor)
+                                        () -> fetchFirstPage(customer.line(), /* isPrefetch= */ false), executor)
                                 : CompletableFuture.failedFuture(error)));
     }
 
@@ -173,7 +176,7 @@ final class Exporter {
         }
     }
 
-    private EncodedPage fetchFirstPage(LineReader.Line line, RequestOptions options) {
+    private EncodedPage fetchFirstPage(LineReader.Line line, boolean isPrefetch) {
         byte[] bytes = line.bytes();
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
@@ -183,7 +186,12 @@ final class Exporter {
         String customerId =
                 bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
         return Retries.sendRequest(() -> router.route(customerId, client -> {
-            ScanPage page = scanPage(client, customerId, FIRST_QUERY, options);
+            ScanPage page = isPrefetch
+                    ? scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS)
+                    : scanPage(client, customerId, FIRST_QUERY, RequestOptions.DEFAULT);
+            if (isPrefetch && page.nextQuery().isPresent()) {
+                throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
+            }
             Placement placement = client.locate(customerId);
             return encodePage(customerId, placement.home(), placement.pinned(), page);
         }));

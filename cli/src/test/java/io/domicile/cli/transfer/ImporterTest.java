@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImporterTest {
     private static final String LINE = formatLine(0, "value");
@@ -35,6 +36,7 @@ class ImporterTest {
     private final List<Long> writeTimesMillis = new ArrayList<>();
     private final Consumer<Batch> timeRecorder = _ -> writeTimesMillis.add(this.nowMillis);
     private long nowMillis;
+    private boolean hasCheckpoint = true;
 
     @TempDir
     private Path directory;
@@ -44,12 +46,19 @@ class ImporterTest {
         assertThatThrownBy(() -> runImport(LINE, _ -> {
                     throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
                 }))
-                .hasMessageContaining("to resume");
+                .hasMessageContaining(hasCheckpoint ? "to resume" : "repeat the command");
 
         runImport(LINE, timeRecorder);
 
         long slowClockMillis = writeTimesMillis.getFirst() * 9 / 10;
         assertThat(slowClockMillis).isGreaterThan(SteadyClock.MAX_ATTEMPT_DELAY_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a checkpoint tells of an interrupted run", withExceptions = AssertionError.class)
+    void repetitionWithoutCheckpointFollowsDelayedWrites() throws IOException {
+        hasCheckpoint = false;
+        resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun();
     }
 
     @Test
@@ -87,25 +96,28 @@ class ImporterTest {
     @Test
     void resolvesHomeInReplacedRegion() {
         try (Router router = createRouter()) {
-            assertThat(new BatchWriter(router)
-                            .locateHome("former-2")
-                            .getRegion()
-                            .name())
-                    .isEqualTo("eu-2");
+            BatchWriter writer = new BatchWriter(router);
+            assertThat(writer.resolveHome("former-2", router.getTopology())).isEqualTo("eu-2");
+            assertThat(writer.resolveHome("eu-2", createTopology("newer-")))
+                    .as("with an outdated directory")
+                    .isEqualTo("newer-2");
         }
     }
 
     /** The router connects only for a request, and the tests send none. */
     private Router createRouter() {
+        return Router.connectDirectory(
+                new ClusterDirectory(directory, createTopology("eu-")), null, Role.APP, UnaryOperator.identity());
+    }
+
+    private static Topology createTopology(String regionPrefix) {
         List<Topology.Region> regions = IntStream.rangeClosed(1, Topology.REGION_COUNT)
                 .mapToObj(id -> new Topology.Region(
-                        "eu-" + id,
+                        regionPrefix + id,
                         List.of(new Topology.Node(id, "node-" + id, "127.0.0." + id, 1, 2, 3)),
                         List.of("former-" + id)))
                 .toList();
-        Topology topology = new Topology("cluster", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
-        return Router.connectDirectory(
-                new ClusterDirectory(directory, topology), null, Role.APP, UnaryOperator.identity());
+        return new Topology("cluster", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
     }
 
     private void runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
@@ -113,8 +125,8 @@ class ImporterTest {
             LineReader input = new LineReader(
                     new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
             Console console = new Console(InputStream.nullInputStream(), System.out, System.err);
-            TransferProgress progress =
-                    new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
+            TransferProgress progress = new TransferProgress(
+                    console, "imported", hasCheckpoint ? directory.resolve("checkpoint") : null, router, input);
             BatchWriter writer = new BatchWriter(router) {
                 @Override
                 void writeBatch(Batch batch) {

@@ -105,6 +105,11 @@ class RecoveryProcedureTest {
         ShardStatus status = ShardStatus.newBuilder()
                 .addGroups(
                         GroupStatus.newBuilder().setTerm(1).setElectable(true).setRecovering(true))
+                .addGroups(GroupStatus.newBuilder()
+                        .setPartition(1)
+                        .setTerm(1)
+                        .setElectable(true)
+                        .setRecovering(true))
                 .setRecovery(RecoveryStatus.newBuilder().setMapVersion(mapVersion))
                 .build();
         List<Report> reports = IntStream.range(0, 3)

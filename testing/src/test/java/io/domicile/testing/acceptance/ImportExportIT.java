@@ -19,10 +19,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code import} and {@code export} against a cluster. */
@@ -351,12 +354,16 @@ class ImportExportIT {
         }
     }
 
-    @Test
-    void exportsMoreDocumentsThanItsHeapHolds() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, 1048576", "10000, 1"})
+    void exportsMoreDocumentsThanItsHeapHolds(int recordCount, int valueBytes) throws IOException {
         int lineCount = 300;
-        runImport(List.of(formatLine("us:document", "us-1", "passport", "x".repeat(1 << 20))))
+        String customerId = "us:documents-" + recordCount;
+        runImport(IntStream.range(0, recordCount)
+                        .mapToObj(index -> formatLine(customerId, "us-1", "document/" + index, "x".repeat(valueBytes)))
+                        .toList())
                 .requireSuccess();
-        Path ids = Files.write(directory.resolve("ids"), Collections.nCopies(lineCount, "us:document"));
+        Path ids = Files.write(directory.resolve("ids"), Collections.nCopies(lineCount, customerId));
         Path output = directory.resolve("output");
 
         CommandResult.runCommand(List.of(
@@ -369,7 +376,10 @@ class ImportExportIT {
                         "--dir=" + CLUSTER.getDirectory()))
                 .requireSuccess();
 
-        assertThat(Files.size(output) >> 20).isEqualTo(lineCount);
+        try (Stream<String> lines = Files.lines(output)) {
+            assertThat(lines.filter(line -> line.length() > valueBytes).count())
+                    .isEqualTo((long) lineCount * recordCount);
+        }
     }
 
     @Test
