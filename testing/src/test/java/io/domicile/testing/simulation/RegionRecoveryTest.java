@@ -267,7 +267,7 @@ class RegionRecoveryTest {
             assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("br", "us");
             restartNodes(script);
             script.healLinks();
-            script.runForMillis(5_000);
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
 
             script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
 
