@@ -128,6 +128,9 @@ final class CustomerResolver {
             location = new Location(attempt, newerCopy.jurisdiction());
             isHere = false;
         }
+        if (location != null) {
+            commitReferredCopy(location);
+        }
         int newestAttempt = location == null ? 0 : location.attempt();
         if (decideOtherMoves() && !isHere && newerCopy == null) {
             // The commit that proved the departure never took effect.
@@ -197,6 +200,19 @@ final class CustomerResolver {
     /** A complete copy abroad is better than records of the same version that lack some changes. */
     private long getIntactVersionBound() {
         return previous.getVersion() - (placement.hasIntactSequence() ? 1 : 0);
+    }
+
+    /** A third jurisdiction's hint can be the only trace of a commit. An abort would then destroy the last copy. */
+    private void commitReferredCopy(Location location) {
+        for (ForeignRecord record : records) {
+            Move move = moves.get(location.attempt());
+            if (record.jurisdiction().equals(location.jurisdiction())
+                    && record.hasCopyFrom(jurisdiction)
+                    && record.isPrepared(location.attempt())
+                    && (move == null || Moves.isUndecided(move))) {
+                decideMove(location.attempt(), record, MoveState.MOVE_STATE_ERASING);
+            }
+        }
     }
 
     /** Decides every move from here by what its destination has. Returns whether it had to revoke a commit. */

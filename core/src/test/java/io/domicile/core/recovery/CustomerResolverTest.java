@@ -156,6 +156,24 @@ class CustomerResolverTest {
         return change.getHeader();
     }
 
+    @Test
+    void activatesPreparedCopyToWhichThirdJurisdictionRefers() {
+        CustomerHeader resident = CustomerHeader.newBuilder()
+                .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(resident);
+        List<ForeignRecord> records = List.of(
+                createPreparedCopy("br", 1),
+                new ForeignRecord("eu", new Location(1, "br"), CustomerSummary.getDefaultInstance()));
+
+        new CustomerResolver("us", resident, records, INCARNATION, 0, change).resolve(false);
+
+        assertThat(change.getClear()).isTrue();
+        assertThat(change.getHeader().getPlacement().getMovesList())
+                .map(Move::getState)
+                .containsExactly(MoveState.MOVE_STATE_ERASING);
+    }
+
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
         CustomerSummary summary = CustomerSummary.newBuilder()
                 .setResidence(Residence.RESIDENCE_PREPARED)
