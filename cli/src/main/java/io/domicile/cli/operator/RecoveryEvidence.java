@@ -27,7 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The erasures and revocations that receipts and audit logs show. */
+/** The erasures, moves and revocations that receipts and audit logs show. */
 final class RecoveryEvidence {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
@@ -36,6 +36,8 @@ final class RecoveryEvidence {
     private final String jurisdiction;
     private final Set<Digest> receiptDigests = new HashSet<>();
     private final Set<Digest> foreignReceiptDigests = new HashSet<>();
+    private final Map<Digest, Integer> newestAttemptsHere = new HashMap<>();
+    private final Map<Digest, Integer> newestAttemptsAbroad = new HashMap<>();
     private final Set<String> foreignOrderIds = new HashSet<>();
 
     /** By the id of an order. Its result can be in another file. */
@@ -50,7 +52,7 @@ final class RecoveryEvidence {
         this.jurisdiction = jurisdiction;
     }
 
-    /** Verifies a receipt, or each file below a directory. Receipts of moves add nothing. */
+    /** Verifies a receipt, or each file below a directory. */
     void readReceipts(Path path, Function<String, List<X509Certificate>> authorities) throws IOException {
         for (Path file : listFiles(path)) {
             ReceiptJson receipt;
@@ -60,9 +62,14 @@ final class RecoveryEvidence {
             } catch (CommandException e) {
                 throw new CommandException(e.getCode(), file + ": " + e.getMessage(), e);
             }
-            if (receipt.destinationJurisdiction() == null) {
+            MoveId moveId = MoveId.parse(receipt.moveId());
+            String destination = receipt.destinationJurisdiction();
+            if (destination == null) {
                 (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
-                        .add(MoveId.parse(receipt.moveId()).digest());
+                        .add(moveId.digest());
+            } else {
+                (destination.equals(jurisdiction) ? newestAttemptsHere : newestAttemptsAbroad)
+                        .merge(moveId.digest(), moveId.attempt(), Math::max);
             }
         }
     }
@@ -90,6 +97,14 @@ final class RecoveryEvidence {
         Set<Digest> digests = selectOrders(Set.of("accepted"), true);
         digests.addAll(foreignReceiptDigests);
         return digests;
+    }
+
+    /** Lists each customer's newest move with a receipt, if it led abroad. An audit log does not show a move's outcome. */
+    List<MoveId> listMovesAbroad() {
+        return newestAttemptsAbroad.entrySet().stream()
+                .filter(move -> move.getValue() > newestAttemptsHere.getOrDefault(move.getKey(), 0))
+                .map(move -> new MoveId(move.getKey(), move.getValue()))
+                .toList();
     }
 
     /** Lists the customers with an order that may or may not have run. Erasing them is left to the operator. */

@@ -155,6 +155,8 @@ public final class RegionCommand {
                 result.reerasedCustomers(),
                 "lost_customers",
                 result.lostCustomers(),
+                "undone_moves",
+                result.undoneMoves(),
                 "uncertain_erasures",
                 result.uncertainErasures(),
                 "unrepeated_erasures",

@@ -14,6 +14,7 @@ import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.server.admin.JurisdictionHealth;
@@ -49,6 +50,7 @@ final class RegionRecovery {
      * @param repeatedErasures the erasures in the given files that hold
      * @param reerasedCustomers the customers who were erased again, by those files or by a witness
      * @param lostCustomers each by its digest, or by the id of the move that brought it
+     * @param undoneMoves the ids of the moves in the given receipts that both of their ends have lost
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      * @param customersWithGaps the digests of customers who have lost earlier writes and kept later ones
@@ -64,6 +66,7 @@ final class RegionRecovery {
             int repeatedErasures,
             int reerasedCustomers,
             List<String> lostCustomers,
+            List<String> undoneMoves,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
             List<String> customersWithGaps,
@@ -82,6 +85,8 @@ final class RegionRecovery {
                             + " erased again. Every erasure that another jurisdiction witnessed holds, and so do %d erasures"
                             + " in the given receipts and audit logs.")
                     .formatted(reerasedCustomers, repeatedErasures));
+            undoneMoves.forEach(moveId -> lines.add("Undone: move " + moveId
+                    + " was lost at its destination too, and its customer lives here again. Move it again."));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
             unrepeatedErasures.forEach(digest -> lines.add("Not erased: customer " + digest
@@ -132,6 +137,7 @@ final class RegionRecovery {
                 0,
                 run.getReerasedCustomerCount(),
                 run.listLostCustomers(),
+                run.listUndoneMoves(),
                 List.of(),
                 run.listUnrepeatedErasures(),
                 run.listCustomersWithGaps(),
@@ -157,6 +163,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
@@ -164,10 +171,12 @@ final class RegionRecovery {
         Set<Digest> erased = evidence.listErased();
         Set<Digest> erasedAbroad = evidence.listErasedAbroad();
         int erasureCount = erased.size() + erasedAbroad.size();
+        List<MoveId> movesAbroad = evidence.listMovesAbroad();
         requireArgument(
-                erasureCount <= Limits.MAX_REPEATED_ERASURES,
-                "the files show %d erasures, and the limit is %d; give only those since the oldest disk's state"
-                        .formatted(erasureCount, Limits.MAX_REPEATED_ERASURES));
+                erasureCount + 2L * movesAbroad.size() <= Limits.MAX_REPEATED_ERASURES,
+                ("the files show %d erasures and %d moves, which count twice, and the limit is %d;"
+                                + " give only those since the oldest disk's state")
+                        .formatted(erasureCount, movesAbroad.size(), Limits.MAX_REPEATED_ERASURES));
         List<String> nodeNames = reports.stream()
                 .filter(RecoveryProcedure.Report::isRecovering)
                 .map(RecoveryProcedure.Report::nodeName)
@@ -196,6 +205,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
         }
         console.printProgress(possibleLoss);
@@ -205,6 +215,7 @@ final class RegionRecovery {
                         .filter(name -> !name.equals(jurisdiction))
                         .toList(),
                 erased);
+        procedure.addMovesAbroad(movesAbroad);
         procedure.addForeignErasures(erasedAbroad);
         procedure.addRevokedUsers(evidence.listRevokedUsers());
         runProcedure(procedure, current.reports());
@@ -222,6 +233,7 @@ final class RegionRecovery {
                                 .count(),
                 procedure.getReerasedCustomerCount(),
                 procedure.listLostCustomers(),
+                procedure.listUndoneMoves(),
                 evidence.listUncertain().stream().map(Digest::toString).toList(),
                 procedure.listUnrepeatedErasures(),
                 procedure.listCustomersWithGaps(),
@@ -333,6 +345,7 @@ final class RegionRecovery {
                         + " cluster.json or --audit-logs has it. Moves are reconciled"
                         + " with the other jurisdictions, so the command waits until each of them answers. A customer"
                         + " who arrived in that time is reported as lost."
+                        + " A move that its destination has lost too is undone, and is reported if --receipts has it."
                         + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from"
                         + " --receipts and --audit-logs. Any other customer who was erased in that time can reappear.")
                 .formatted(

@@ -68,6 +68,7 @@ final class Reconciliation {
     private final Customers customers;
     private final CatchUp catchUp;
     private final Border border;
+    private final UndoneMoves undoneMoves;
     private final Consumer<String> lossListener;
     private final Consumer<Digest> unrepeatedErasureListener;
     private final Consumer<Digest> gapListener;
@@ -101,6 +102,7 @@ final class Reconciliation {
             Customers customers,
             CatchUp catchUp,
             Border border,
+            UndoneMoves undoneMoves,
             Consumer<String> lossListener,
             Consumer<Digest> unrepeatedErasureListener,
             Consumer<Digest> gapListener,
@@ -117,6 +119,7 @@ final class Reconciliation {
         this.customers = customers;
         this.catchUp = catchUp;
         this.border = border;
+        this.undoneMoves = undoneMoves;
         this.lossListener = lossListener;
         this.unrepeatedErasureListener = unrepeatedErasureListener;
         this.gapListener = gapListener;
@@ -319,6 +322,7 @@ final class Reconciliation {
     }
 
     private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
+        undoneMoves.checkReconciledHeader(digest, header);
         switch (outcome) {
             case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
             case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);

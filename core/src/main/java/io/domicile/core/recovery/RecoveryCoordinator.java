@@ -52,6 +52,7 @@ public final class RecoveryCoordinator {
     private final Runnable onJoin;
     private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
+    private final UndoneMoves undoneMoves;
     private final WriteTimeRecorder writeTimeRecorder;
     private final Reconciliation.ReconciliationFactory reconciliationFactory;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
@@ -96,6 +97,7 @@ public final class RecoveryCoordinator {
         planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
         responder = new InventoryResponder(
                 localShard, settings, clock, partitions, customers, border, this::hasAllCustomers);
+        undoneMoves = new UndoneMoves(localShard);
         reconciliationFactory = (partition, group, leader) -> new Reconciliation(
                 localShard,
                 settings,
@@ -107,6 +109,7 @@ public final class RecoveryCoordinator {
                 customers,
                 catchUp,
                 border,
+                undoneMoves,
                 this::reportLoss,
                 this::reportUnrepeatedErasure,
                 this::reportGap,
@@ -154,6 +157,7 @@ public final class RecoveryCoordinator {
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(incarnation))) {
+            undoneMoves.addFinishedMoves(order.getMovesAbroadList(), digest -> partitions.find(digest) != null);
             erasures = new ProvenErasures(
                     selectErasures(order.getErasedDigestsList()), selectErasures(order.getForeignErasedDigestsList()));
         }
@@ -169,6 +173,7 @@ public final class RecoveryCoordinator {
         planExecutor.startIncarnation(incarnation);
         onJoin.run();
         erasures = null;
+        undoneMoves.clearMoves();
         earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
         lostCustomers.clear();
         unrepeatedErasures.clear();
@@ -265,6 +270,7 @@ public final class RecoveryCoordinator {
                 .addAllReleasedDisks(listReleasedDisks())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
+                .addAllUndoneMoves(undoneMoves.getMoveIds())
                 .addAllLostCustomers(lostCustomers)
                 .addAllUnrepeatedErasures(unrepeatedErasures)
                 .addAllCustomersWithGaps(markedCustomers.getCustomersWithGaps())

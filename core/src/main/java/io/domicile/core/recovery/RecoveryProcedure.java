@@ -6,7 +6,9 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.FinishedMove;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
@@ -67,6 +69,8 @@ public final class RecoveryProcedure {
     private final Set<String> unsurveyedJurisdictions;
     private final List<Digest> erasedDigests;
     private final List<Digest> foreignErasedDigests = new ArrayList<>();
+    private final List<FinishedMove> movesAbroad = new ArrayList<>();
+    private final Set<String> undoneMoves = new TreeSet<>();
     private final Set<String> lostCustomers = new TreeSet<>();
     private final Set<String> unrepeatedErasures = new TreeSet<>();
     private final Set<String> customersWithGaps = new TreeSet<>();
@@ -121,6 +125,20 @@ public final class RecoveryProcedure {
     /** Adds erasures in other jurisdictions, which no longer know of them if they were restored too. */
     public void addForeignErasures(Collection<Digest> digests) {
         foreignErasedDigests.addAll(digests);
+    }
+
+    /** Adds finished moves to other jurisdictions, at most one per customer. */
+    public void addMovesAbroad(Collection<MoveId> moveIds) {
+        moveIds.forEach(moveId -> movesAbroad.add(FinishedMove.newBuilder()
+                .setDigestHigh(moveId.digest().high())
+                .setDigestLow(moveId.digest().low())
+                .setAttempt(moveId.attempt())
+                .build()));
+    }
+
+    /** Lists the ids of those moves whose customers live here again. They must be repeated. */
+    public List<String> listUndoneMoves() {
+        return List.copyOf(undoneMoves);
     }
 
     /** Adds revocations that the surviving disks may lack. */
@@ -189,6 +207,7 @@ public final class RecoveryProcedure {
         reerasedCustomerCount = statuses.stream()
                 .mapToInt(RecoveryStatus::getReerasedCustomerCount)
                 .sum();
+        statuses.forEach(status -> undoneMoves.addAll(status.getUndoneMovesList()));
         statuses.forEach(status -> lostCustomers.addAll(status.getLostCustomersList()));
         statuses.forEach(status -> unrepeatedErasures.addAll(status.getUnrepeatedErasuresList()));
         // A later step can erase such a customer, and all three replicas list it.
@@ -256,6 +275,7 @@ public final class RecoveryProcedure {
                 .distinct()
                 .forEach(order::addDisks);
         if (isStored) {
+            order.addAllMovesAbroad(movesAbroad);
             erasedDigests.forEach(
                     digest -> order.addErasedDigests(digest.high()).addErasedDigests(digest.low()));
             foreignErasedDigests.forEach(

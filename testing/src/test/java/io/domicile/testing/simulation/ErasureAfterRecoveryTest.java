@@ -21,6 +21,8 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovered jurisdiction knows and confirms about the erasures and unfinished moves of the others. */
 class ErasureAfterRecoveryTest {
@@ -131,6 +133,34 @@ class ErasureAfterRecoveryTest {
 
             assertThat(script.getMove(BR, attempt).getMoveId()).isEmpty();
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsFinishedMoveOnlyIfBothEndsHaveLostIt(boolean isLost) {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            MoveId moveId = new MoveId(script.customer.digest(), script.startMove(EU, US));
+            script.waitForMove(moveId.attempt(), MoveState.MOVE_STATE_DONE);
+            if (!isLost) {
+                script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+                destinationSnapshots = takeSnapshots(script, US);
+            }
+            Runnable endSourceLoss = restoreSnapshots(script, EU, sourceSnapshots, true);
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.movesAbroad.add(moveId);
+
+            script.cluster.getRecoveryOperator(US).start();
+            script.recoverJurisdiction(EU, endSourceLoss);
+            endDestinationLoss.run();
+
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(operator.listReports())
+                    .flatMap(report -> report.status().getRecovery().getUndoneMovesList())
+                    .hasSameElementsAs(isLost ? List.of(moveId.toString()) : List.of());
         });
     }
 

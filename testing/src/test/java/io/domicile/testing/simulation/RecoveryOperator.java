@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
@@ -22,6 +23,7 @@ final class RecoveryOperator {
     final List<Digest> erasedDigests = new ArrayList<>();
 
     final List<Digest> foreignErasedDigests = new ArrayList<>();
+    final List<MoveId> movesAbroad = new ArrayList<>();
     final TreeSet<String> lostCustomers = new TreeSet<>();
 
     private final Cluster cluster;
@@ -153,6 +155,7 @@ final class RecoveryOperator {
             List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
             others.remove(jurisdiction);
             procedure = new RecoveryProcedure(others, erasedDigests);
+            procedure.addMovesAbroad(movesAbroad);
             procedure.addForeignErasures(foreignErasedDigests);
         }
         try {
