@@ -42,7 +42,7 @@ paths:
     get:
       operationId: get_customer
       summary: Find where a customer resides
-      description: The only request that looks abroad. If it cannot, the 503 carries the newest hint.
+      description: This request looks abroad. If it cannot, the 503 carries the newest hint.
       parameters:
         - $ref: "#/components/parameters/Consistency"
       responses:

@@ -243,8 +243,12 @@ public final class DomicileClient implements AutoCloseable {
                     // After a move, this jurisdiction has the result of a keyed re-home abroad.
                     Topology.Location target = getLocation(home);
                     boolean hasKey = !options.idempotencyKey().toByteString().isEmpty();
-                    Rehome.Builder rehome =
-                            Rehome.newBuilder().setHome(hasKey ? target.regionIndex() : getLocalRegionIndex(home));
+                    boolean isAbroad = !target.jurisdiction().name().equals(getJurisdiction());
+                    Rehome.Builder rehome = Rehome.newBuilder()
+                            .setHome(
+                                    hasKey && isAbroad
+                                            ? Topology.REGION_COUNT + target.regionIndex()
+                                            : getLocalRegionIndex(home));
                     if (pinned != null) {
                         rehome.setPinned(pinned);
                     }

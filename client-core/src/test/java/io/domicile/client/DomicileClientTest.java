@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,21 @@ class DomicileClientTest {
     void stopCluster() {
         client.close();
         cluster.close();
+    }
+
+    @Test
+    void marksAKeyedRehomeAbroadWithAnIndexThatEarlierNodesRefuse() {
+        CompletableFuture<Integer> sentHome = new CompletableFuture<>();
+        cluster.script = (request) -> {
+            sentHome.complete(request.getRehome().getHome());
+            return Response.newBuilder()
+                    .setFailure(Failure.newBuilder().setCode(FailureCode.FAILURE_CODE_INVALID_ARGUMENT));
+        };
+
+        assertThat(client.rehome("eu:1", "us-3", null, RequestOptions.withIdempotencyKey("key")))
+                .failsWithin(Duration.ofSeconds(30));
+
+        assertThat(sentHome).isCompletedWithValue(5);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.domicile.protocol;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Transaction;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,17 @@ public final class Requests {
     private static final String CATALOG_SUFFIX = ":$catalog";
 
     private Requests() {}
+
+    /** Returns the request's re-home without the offset that marks a home abroad. */
+    public static Rehome normalizeRehome(Request request) {
+        Rehome rehome = request.getRehome();
+        return rehome.getHome() < Topology.REGION_COUNT
+                        || request.getHomeJurisdiction().isEmpty()
+                ? rehome
+                : rehome.toBuilder()
+                        .setHome(rehome.getHome() - Topology.REGION_COUNT)
+                        .build();
+    }
 
     public static Digest getDigest(Request request) {
         return new Digest(request.getDigestHigh(), request.getDigestLow());

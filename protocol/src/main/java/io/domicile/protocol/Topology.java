@@ -403,10 +403,15 @@ public record Topology(
         }
     }
 
-    private static void requireNewName(Set<String> names, String name) {
+    /** Throws an {@link IllegalArgumentException} unless a jurisdiction, a region or a node may have {@code name}. */
+    public static void requireValidName(String name) {
         require(
                 NAME.matcher(name).matches(),
                 "name '" + name + "' must be at most 40 lowercase letters, digits and '-', and start with a letter");
+    }
+
+    private static void requireNewName(Set<String> names, String name) {
+        requireValidName(name);
         require(names.add(name), "name '" + name + "' is used twice");
     }
 

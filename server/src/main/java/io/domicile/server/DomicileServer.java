@@ -93,6 +93,9 @@ public final class DomicileServer implements AutoCloseable {
     /** Until it completes, the node admits no user, because its disk may lack revocations. */
     private final CompletableFuture<Void> firstMapExchange = new CompletableFuture<>();
 
+    /** Until it completes, the node refuses customer requests, which would otherwise commit when a peer returns. */
+    private final CompletableFuture<Void> appliedRevocations;
+
     private final CompletableFuture<Surveyor> surveyor = new CompletableFuture<>();
     private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
@@ -113,7 +116,8 @@ public final class DomicileServer implements AutoCloseable {
         this.httpLoops =
                 EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
         this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
-        this.revocations = new RevocationFilter(holder);
+        this.appliedRevocations = gossip.getFirstLocalExchange().thenCompose(_ -> awaitQueuedTasks());
+        this.revocations = new RevocationFilter(holder, appliedRevocations::isDone);
         holder.addRevocationListener(revocations::closeRevoked);
         this.clients = new LoopClients(setup, holder, () -> shards.stream().anyMatch(ShardRunner::isIsolated));
         this.timers = new NodeTimers(setup, directory, metrics);
@@ -223,7 +227,8 @@ public final class DomicileServer implements AutoCloseable {
                     "File system {} may keep erased contents, so receipts say that the bytes were not overwritten",
                     setup.volume.getFileSystem());
         }
-        RequestAuditor auditor = new RequestAuditor(auditLog, holder, this::prepareRecovery);
+        RequestAuditor auditor =
+                new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
         logs.startRecovery(directory, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
@@ -326,8 +331,17 @@ public final class DomicileServer implements AutoCloseable {
 
     /** The map that an added node is installed with gives it no replica, so that map alone proves nothing. */
     private boolean hasAllReplicas(List<ShardStatus> statuses) {
-        return (gossip.hasReachedLocalNode() || statuses.stream().anyMatch(status -> status.getGroupsCount() > 0))
+        return revocations.isInitialized()
                 && NodeHealth.hasOpenedAllReplicas(holder.getNewestTopology(), setup.node.id(), statuses);
+    }
+
+    /** The connection of a revoked user is closed by a task on its own event loop. */
+    private CompletableFuture<Void> awaitQueuedTasks() {
+        List<CompletableFuture<Void>> barriers = new ArrayList<>();
+        for (EventLoopGroup group : List.of(shardLoops, httpLoops)) {
+            group.forEach(loop -> barriers.add(CompletableFuture.runAsync(() -> {}, loop)));
+        }
+        return CompletableFuture.allOf(barriers.toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Void> prepareRecovery(ForcedRebuild order) {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Scan;
 import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.CertificateAuthority;
@@ -26,6 +29,51 @@ class RevocationTest extends ClusterFixture {
     @BeforeEach
     void startNodes() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
+    }
+
+    @Test
+    void refusesARecoveryMapWithAnOversizedHostOfARemovedNode() throws IOException, InterruptedException {
+        List.of(NODE, "eu-2-0").forEach(nodes::stopNode);
+        String removedNode = new String(
+                StrictJson.encode(new Topology.Node(99, "eu-99", "x".repeat(254), 1, 2, 3, Topology.NodeState.REMOVED)),
+                UTF_8);
+        String mapJson = new String(
+                        StrictJson.encode(
+                                nodes.getTopology().findJurisdiction("eu").orElseThrow()),
+                        UTF_8)
+                .replaceFirst("\"nodes\"\\s*:\\s*\\[", "$0" + removedNode + ",");
+
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            Request.Builder order = Request.newBuilder()
+                    .setForceRebuild(ForcedRebuild.newBuilder().setMapJson(mapJson));
+            assertThat(admin.sendRequest(order).getFailure().getDetail()).contains("host of node eu-99");
+            order.getForceRebuildBuilder()
+                    .setMapJson(mapJson.replaceFirst("(\"version\"\\s*:)\\s*\\d+", "$1 " + Long.MAX_VALUE));
+            assertThat(admin.sendRequest(order).getFailure().getDetail()).contains("version of a map");
+        }
+    }
+
+    @Test
+    void aNodeThatHasReachedNoPeerRefusesCustomerRequestsOnBothPorts() throws IOException, InterruptedException {
+        nodes.openClient("eu-app").asBlocking().createCustomer("eu:1", "eu-1");
+        revokeUser("app");
+        waitForRefusal("eu-app@eu-1-0");
+        List.of(NODE, "eu-1-0", "eu-2-0").forEach(nodes::stopNode);
+        Files.move(cluster.getFile("eu-1-0"), cluster.getFile("lost"));
+        nodes.startNode("eu-1-0");
+
+        assertThat(parseBody(503, nodes.sendRequest("eu-app@eu-1-0", "PUT", "/v1/customers/eu:1/records/k", "v"))
+                        .toString())
+                .contains("revocations");
+        try (ProtocolConnection connection = new ProtocolConnection(nodes, "eu-app")) {
+            Request.Builder scan =
+                    Request.newBuilder().setScan(Scan.newBuilder().setLimit(1));
+            assertThat(connection.sendRequest(scan).getFailure().getDetail()).contains("revocations");
+        }
+
+        nodes.startNode("eu-2-0");
+        nodes.startNode(NODE);
+        waitForRefusal("eu-app@eu-1-0");
     }
 
     @Test

@@ -115,6 +115,9 @@ public interface RecordStore extends AutoCloseable {
      */
     void setReadLimit(int byteCount);
 
+    /** Returns the total size of the large blocks that reads have loaded, including those that they did not return. */
+    long getLargeBlockByteCount();
+
     /** Copies the header to {@code target}, or returns false if the customer has none. */
     boolean readHeader(long digestHigh, long digestLow, HeaderView target);
 

@@ -107,6 +107,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getLargeBlockByteCount() {
+        return 0;
+    }
+
+    @Override
     public void setReadLimit(int byteCount) {
         throw new UnsupportedOperationException("the model has no read limit");
     }

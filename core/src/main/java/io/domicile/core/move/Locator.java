@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
@@ -47,6 +48,9 @@ public final class Locator {
         /** The hint when this round started. That jurisdiction knew the customer before it was asked, if any did. */
         String roundJurisdiction = "";
 
+        /** If nonzero, a customer that arrived by another attempt counts as absent. */
+        int expectedAttempt;
+
         int sendCount;
         long resendMillis;
 
@@ -76,7 +80,14 @@ public final class Locator {
 
     /** {@code localHint} is this jurisdiction's refusal. A failure carries it, or a newer hint. */
     public void locate(Digest digest, Failure localHint, Consumer<Response.Builder> responder) {
+        locateArrival(digest, localHint, 0, responder);
+    }
+
+    /** Like {@link #locate}, but answers with the hint unless a nonzero {@code expectedAttempt} brought the customer. */
+    public void locateArrival(
+            Digest digest, Failure localHint, int expectedAttempt, Consumer<Response.Builder> responder) {
         Query query = new Query(digest, localHint, clock.getNowMillis() + TIMEOUT_MILLIS, responder);
+        query.expectedAttempt = expectedAttempt;
         if (queries.size() >= settings.maxPendingRequests()) {
             fail(query, FailureCode.FAILURE_CODE_OVERLOADED, "too many searches abroad are in progress");
         } else {
@@ -115,6 +126,8 @@ public final class Locator {
                 LocateReply.newBuilder().setQueryId(message.getLocate().getQueryId());
         if (Customers.isResident(customer.getAppliedHeader())) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_RESIDENT)
+                    .setArrivalAttempt(
+                            Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                     .setHome(placement.getHome())
                     .setEpoch(placement.getEpoch())
                     .setPinned(placement.getPinned());
@@ -153,7 +166,11 @@ public final class Locator {
         }
         String hinted = query.hint.getHintJurisdiction();
         boolean isHintAwaited = query.awaitedJurisdictions.contains(hinted);
-        if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT) {
+        if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT
+                && query.expectedAttempt != 0
+                && query.expectedAttempt != reply.getArrivalAttempt()) {
+            query.responder.accept(Response.newBuilder().setFailure(query.hint));
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT) {
             query.responder.accept(Response.newBuilder()
                     .setPlacement(PlacementResult.newBuilder()
                             .setJurisdiction(jurisdiction)

@@ -81,7 +81,11 @@ public final class CommandExecutor {
 
     /** Returns the size of the records that all requests have read. */
     long getReadByteCount() {
-        return reads.getReadByteCount() + writes.getReadByteCount();
+        return reads.getReadByteCount() + writes.getReadByteCount() + deduplicator.getReadByteCount();
+    }
+
+    long getLargeBlockByteCount() {
+        return store.getLargeBlockByteCount();
     }
 
     /** Answers a probe for a resident customer. */
@@ -242,8 +246,10 @@ public final class CommandExecutor {
             OwnedCustomer customer, Request request, Response.Builder departure, Consumer<Response.Builder> responder) {
         Response.Builder absence = describeAbsence(customer, request);
         String destination = request.getStartMove().getDestinationJurisdiction();
-        locator.locate(customer.getDigest(), absence.getFailure(), location -> {
-            if (location.hasFailure()) {
+        int attempt = customer.getPlacement().getAttempt();
+        locator.locateArrival(customer.getDigest(), absence.getFailure(), attempt, location -> {
+            if (location.hasFailure()
+                    && location.getFailure().getCode() != FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND) {
                 responder.accept(location);
             } else {
                 responder.accept(location.getPlacement().getJurisdiction().equals(destination) ? departure : absence);

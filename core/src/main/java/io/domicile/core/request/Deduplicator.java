@@ -11,6 +11,8 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -55,6 +57,8 @@ final class Deduplicator {
     private final RecordView record = new RecordView();
     private final ProtoWriter resultWriter = new ProtoWriter();
 
+    private long readByteCount;
+
     Deduplicator(ShardSettings settings, LocalClock clock, Counters counters, SteadyClock steadyClock) {
         this.settings = settings;
         this.clock = clock;
@@ -89,6 +93,11 @@ final class Deduplicator {
         return !idempotencyKey.isEmpty() && readKeyedResult(customer::readLatestRecord, idempotencyKey)
                 ? replayResult(record.getValue(), request)
                 : null;
+    }
+
+    /** Returns the total size of the stored results that were decoded. */
+    long getReadByteCount() {
+        return readByteCount;
     }
 
     /** Makes the reads of {@link #findAnswer} as a trial. */
@@ -213,6 +222,7 @@ final class Deduplicator {
 
     /** Returns null for an epoch query whose key belongs to another request. */
     private Response.@Nullable Builder replayResult(Slice encodedResult, RequestView request) {
+        readByteCount += encodedResult.getLength();
         try {
             StoredResult result = StoredResult.parseFrom(encodedResult.toByteArray());
             Response.Builder response = Response.newBuilder().mergeFrom(result.getResponse());
@@ -234,7 +244,7 @@ final class Deduplicator {
             Request query = request.toMessage();
             command = Slice.copyOf(
                     query.hasRehome()
-                            ? query.getRehome().toBuilder()
+                            ? Requests.normalizeRehome(query).toBuilder()
                                     .clearExpectedEpoch()
                                     .build()
                                     .toByteString()
@@ -242,6 +252,9 @@ final class Deduplicator {
                                     .clearExpectedEpoch()
                                     .build()
                                     .toByteString());
+        } else if (request.getCommandCase() == Request.CommandCase.REHOME
+                && request.toMessage().getRehome().getHome() >= Topology.REGION_COUNT) {
+            command = Slice.copyOf(Requests.normalizeRehome(request.toMessage()).toByteString());
         }
         return result.getFingerprint()
                 .equals(computeFingerprint(request, command).toByteString());

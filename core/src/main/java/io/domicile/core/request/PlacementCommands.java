@@ -13,6 +13,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
@@ -159,6 +160,10 @@ final class PlacementCommands {
             return Failures.createInvalid(
                     "the home is not in jurisdiction " + jurisdiction + "; only a move changes the jurisdiction");
         }
+        if (request.getRehome().getHome() >= Topology.REGION_COUNT) {
+            return Failures.createInvalid(
+                    "a home in jurisdiction " + jurisdiction + " must be below " + Topology.REGION_COUNT);
+        }
         Rehome command = request.getRehome();
         Placement placement = customer.getPlacement();
         if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
@@ -217,6 +222,7 @@ final class PlacementCommands {
                 .setArrivalAttempt(
                         Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                 .setEpoch(placement.getEpoch())
+                .setStartEpoch(placement.getEpoch())
                 .setStartedAtMillis(clock.getWallMillis());
         if (destination.isEmpty()) {
             Moves.commit(change, placement, move.build());
@@ -245,10 +251,11 @@ final class PlacementCommands {
         if (move == null || !Moves.isCommitted(move) || !isSameMove(move, command)) {
             return null;
         }
-        // The commit has raised the epoch, so a request that names that one or a later one is new.
+        // A repeat names an epoch that the customer had between the start and the commit, which has raised it.
         boolean isNew = !Requests.isErase(request)
                 && namesEpoch(request)
-                && Long.compareUnsigned(command.getExpectedEpoch(), move.getEpoch()) >= 0;
+                && (Long.compareUnsigned(command.getExpectedEpoch(), move.getEpoch()) >= 0
+                        || Long.compareUnsigned(command.getExpectedEpoch(), move.getStartEpoch()) < 0);
         return isNew ? null : describeMove(customer, move);
     }
 

@@ -310,9 +310,11 @@ public final class RequestHandler {
         protected boolean execute(OwnedCustomer customer) {
             long sentByteCount = responses.getSentByteCount();
             long readByteCount = executor.getReadByteCount();
+            long blockByteCount = executor.getLargeBlockByteCount();
             boolean isDone = executor.execute(customer, request, responder);
             long byteCount =
                     Math.max(responses.getSentByteCount() - sentByteCount, executor.getReadByteCount() - readByteCount);
+            byteCount = Math.max(byteCount, executor.getLargeBlockByteCount() - blockByteCount);
             router.chargeTurn(byteCount);
             if (hasWaited) {
                 hotCustomers.chargeResumedRequest(request, byteCount);

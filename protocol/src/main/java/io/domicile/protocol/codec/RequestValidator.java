@@ -6,6 +6,7 @@ import static io.domicile.protocol.Requests.reportTooLarge;
 import static io.domicile.protocol.Requests.validateCustomerId;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -55,7 +56,8 @@ public final class RequestValidator {
                                 request.toMessage().getCreateCustomer().getCustomerId());
             }
             case RESTORE_RECORDS -> validateRestore(request.toMessage().getRestoreRecords());
-            case REHOME -> validateHome(request.toMessage().getRehome().getHome());
+            case REHOME ->
+                validateHome(Requests.normalizeRehome(request.toMessage()).getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
             case COMMAND_NOT_SET -> reportInvalid("the request has no known command");
             default -> null;

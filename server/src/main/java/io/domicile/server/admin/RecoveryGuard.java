@@ -25,12 +25,12 @@ public final class RecoveryGuard {
                 .orElseThrow()
                 .withRevokedUsers(Topology.User.decodeAll(order.getRevokedUsersList())));
         if (!order.getMapJson().isEmpty()) {
+            TopologyRules.validateMap(survey.topology(), RecoveryProcedure.decodeMap(order));
             // Without that map, the survey takes removed nodes for ones that may return, and finds no need for a
             // recovery.
             requireArgument(
                     order.getIncarnation() == 0 && !(health.serving() && health.catalogAvailable()),
                     "map_json needs incarnation 0, and a jurisdiction that does not serve");
-            MapEdits.requireRevocationLimit(RecoveryProcedure.decodeMap(order));
             return;
         }
         List<RecoveryStatus> statuses = survey.reports().stream()

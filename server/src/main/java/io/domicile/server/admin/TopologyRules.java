@@ -1,5 +1,8 @@
 package io.domicile.server.admin;
 
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -12,6 +15,7 @@ import java.util.regex.Pattern;
 /** Checks the addresses of a topology. It resolves no name, because {@code init} may run on an offline machine. */
 public final class TopologyRules {
     private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_PORT = 65_535;
 
     private TopologyRules() {}
@@ -22,6 +26,31 @@ public final class TopologyRules {
         if (!isLoopbackOnly(topology)) {
             validateFailureDomains(topology);
         }
+    }
+
+    /** Checks a whole map from an operator against the limits of single edits, which bound its size. */
+    static void validateMap(Topology current, Topology.Jurisdiction map) {
+        List<Topology.Node> nodes = map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .toList();
+        List<String> formerNames = map.regions().stream()
+                .flatMap(region -> region.formerNames().stream())
+                .toList();
+        requireArgument(
+                nodes.size() <= Limits.MAX_NODES && formerNames.size() <= Limits.MAX_NODES,
+                "a map can list at most " + Limits.MAX_NODES + " nodes, and as many former region names");
+        long versionLimit = MapRanges.getFirstVersion(Limits.MAX_INCARNATION + 1);
+        requireArgument(map.version() < versionLimit, "the version of a map must be below " + versionLimit);
+        formerNames.forEach(Topology::requireValidName);
+        for (Topology.Node node : nodes) {
+            Topology.requireValidName(node.name());
+            requireArgument(
+                    node.host().length() <= MAX_HOST_LENGTH,
+                    "the host of node " + node.name() + " exceeds " + MAX_HOST_LENGTH + " characters");
+            validateHost(node);
+        }
+        MapEdits.requireRevocationLimit(map);
+        current.withJurisdiction(map).findJurisdiction(map.name()).ifPresent(MapEdits::requireRevocationLimit);
     }
 
     public static void validateDelays(Topology topology) {

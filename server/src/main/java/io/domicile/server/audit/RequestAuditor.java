@@ -12,17 +12,20 @@ import io.domicile.transport.TopologySource;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * Audits the orders that arrive over the client protocol.
  *
+ * @param hasRevocations whether the node has applied the revocations of a peer since its start
  * @param recoveryPreparer must succeed before a shard receives the order of a recovery; an {@link IllegalArgumentException} refuses it for good
  */
 public record RequestAuditor(
         AuditLog log,
         TopologySource topologySource,
+        BooleanSupplier hasRevocations,
         Function<ForcedRebuild, CompletableFuture<Void>> recoveryPreparer) {
     /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
     public static boolean needsAudit(RequestView request, Identity user) {

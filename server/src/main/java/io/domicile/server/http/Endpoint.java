@@ -66,6 +66,11 @@ enum Endpoint {
         return methodName.equals(GET.name());
     }
 
+    /** Returns whether the endpoint only reports the state of nodes. */
+    boolean isDiagnostic() {
+        return getRequiredPermission() == Permission.MONITOR || this == GET_STATUS || this == GET_CONSOLE;
+    }
+
     boolean hasBody() {
         return this == CREATE_CUSTOMER
                 || this == PUT_RECORD

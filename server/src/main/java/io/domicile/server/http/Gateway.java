@@ -195,7 +195,12 @@ final class Gateway implements RequestExecutor {
                     new EpochRequiredException(refusal.getHintEpoch());
                 case DomicileException timeout
                 when timeout.getCode() == ErrorCode.OUTCOME_UNKNOWN ->
-                    new DomicileException(ErrorCode.UNAVAILABLE, "the customer's epoch could not be read");
+                    new DomicileException(
+                            ErrorCode.UNAVAILABLE,
+                            "the customer's epoch could not be read"
+                                    + timeout.getHintJurisdiction()
+                                            .map(name -> " from jurisdiction " + name)
+                                            .orElse(""));
                 default -> new CompletionException(error);
             };
         });

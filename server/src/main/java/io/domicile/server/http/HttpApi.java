@@ -34,6 +34,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -127,6 +128,15 @@ public final class HttpApi {
         connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
     }
 
+    private RequestExecutor createExecutor(EventLoop loop) {
+        Gateway gateway = gatewayFactory.apply(loop);
+        return (caller, head, body) ->
+                revocations.isInitialized() || head.getEndpoint().isDiagnostic()
+                        ? gateway.executeRequest(caller, head, body)
+                        : CompletableFuture.failedFuture(
+                                new DomicileException(ErrorCode.UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL));
+    }
+
     private void acceptChannel(Channel channel) {
         connections.add(channel);
         channel.pipeline()
@@ -155,7 +165,7 @@ public final class HttpApi {
                 new HttpConnection(
                                 context.channel(),
                                 caller,
-                                gatewayFactory.apply(context.channel().eventLoop()),
+                                createExecutor(context.channel().eventLoop()),
                                 limits,
                                 metrics)
                         .addToPipeline(context.pipeline());

@@ -2,8 +2,11 @@ package io.domicile.server.net;
 
 import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
@@ -138,6 +141,19 @@ final class ClientSessions {
     }
 
     void submitRequest(RequestView request, Identity user, Responder responder) {
+        if (!auditor.hasRevocations().getAsBoolean()
+                && user.role() != Role.NODE
+                && request.getCommandCase() != Request.CommandCase.GET_SHARD_STATUS
+                && request.getCommandCase() != Request.CommandCase.FORCE_REBUILD) {
+            sendResponse(
+                    responder,
+                    Response.newBuilder()
+                            .setCallId(request.getCallId())
+                            .setFailure(Requests.createFailure(
+                                    FailureCode.FAILURE_CODE_UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL))
+                            .build());
+            return;
+        }
         boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
         if (RequestAuditor.needsAudit(request, user)) {
             auditRequest(request.copyRequest(), user, responder);

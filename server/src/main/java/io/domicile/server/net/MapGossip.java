@@ -31,6 +31,7 @@ public final class MapGossip {
     private static final long REVOCATION_TIMEOUT_SECONDS = 10;
     private static final long LATER_ANSWER_TIMEOUT_MILLIS = 1_000;
     private static final long NODE_COOLDOWN_MILLIS = 250;
+    private static final long LOCAL_RETRY_MILLIS = 50;
     private static final Logger LOG = LoggerFactory.getLogger(MapGossip.class);
 
     private final EventLoop loop;
@@ -41,7 +42,7 @@ public final class MapGossip {
     /** The ids of the nodes with a running or just finished exchange. */
     private final Set<Integer> busyNodeIds = ConcurrentHashMap.newKeySet();
 
-    private volatile boolean hasReachedLocalNode;
+    private final CompletableFuture<Void> firstLocalExchange = new CompletableFuture<>();
 
     /** Creates the gossip. {@code dialOverrides} gives the addresses to dial, which are never passed on. */
     public MapGossip(EventLoop loop, TopologySource source, UnaryOperator<Topology> dialOverrides, NodeTls tls) {
@@ -54,11 +55,12 @@ public final class MapGossip {
     /** Runs a round now, and then periodically until the loop stops. */
     public void start() {
         loop.scheduleWithFixedDelay(() -> runRound(1), 0, ROUND_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        runOnLoop(this::retryLocalExchanges);
     }
 
     /**
      * Exchanges maps with a few nodes of each region of this jurisdiction. Completes when all have answered or failed, or
-     * shortly after the first answer. If none answers, this node is cut off, or the others bring their maps when they start.
+     * shortly after the first answer. If none answers, {@link #start} repeats the exchanges until one does.
      */
     public CompletableFuture<Void> exchangeLocalMaps() {
         Topology topology = source.getTopology();
@@ -79,9 +81,9 @@ public final class MapGossip {
         return result;
     }
 
-    /** Returns whether this process has received the maps of another node of its jurisdiction. */
-    public boolean hasReachedLocalNode() {
-        return hasReachedLocalNode;
+    /** Completes once this process has received the maps of another node of its jurisdiction. */
+    public CompletableFuture<Void> getFirstLocalExchange() {
+        return firstLocalExchange;
     }
 
     /** Passes a new map on at once. */
@@ -132,6 +134,18 @@ public final class MapGossip {
         return nodes.stream().limit(REVOCATION_SOURCES_PER_REGION).toList();
     }
 
+    private void retryLocalExchanges() {
+        if (firstLocalExchange.isDone()) {
+            return;
+        }
+        source.getTopology()
+                .findJurisdiction(tls.local().getIdentity().jurisdiction())
+                .orElseThrow()
+                .regions()
+                .forEach(region -> selectSources(region).forEach(node -> requestExchange(node.id())));
+        loop.schedule(this::retryLocalExchanges, LOCAL_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
     private void runRound(int fanout) {
         for (Topology.Jurisdiction map : source.getTopology().jurisdictions()) {
             List<Topology.Node> nodes = new ArrayList<>();
@@ -156,7 +170,7 @@ public final class MapGossip {
             if (error == null) {
                 source.offerMaps(maps);
                 if (!isForeign) {
-                    hasReachedLocalNode = true;
+                    firstLocalExchange.complete(null);
                 }
             } else {
                 LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());

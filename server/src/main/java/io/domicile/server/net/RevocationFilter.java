@@ -6,15 +6,26 @@ import io.domicile.transport.TopologySource;
 import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Closes the accepted connections, on any port, whose certificate is revoked. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 public final class RevocationFilter {
+    public static final String UNINITIALIZED_DETAIL =
+            "the node has reached no peer since its start, so it may lack revocations";
+
+    private final BooleanSupplier initializationCheck;
     private final TopologySource source;
     private final Map<Channel, Identity> peersByChannel = new ConcurrentHashMap<>();
 
-    public RevocationFilter(TopologySource source) {
+    public RevocationFilter(TopologySource source, BooleanSupplier initializationCheck) {
+        this.initializationCheck = initializationCheck;
         this.source = source;
+    }
+
+    /** Returns whether the revocations of a peer have been applied since the start. */
+    public boolean isInitialized() {
+        return initializationCheck.getAsBoolean();
     }
 
     /** Watches {@code channel} until it closes. Returns false, and closes it, if {@code peer} is already revoked. */

@@ -9,6 +9,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.MemoryBudget;
 import io.domicile.server.limits.PortLimits;
@@ -52,9 +53,13 @@ final class TestNode implements ShardInput, AutoCloseable {
     TestNode(Topology topology, NodeTls tls) {
         this.topology = topology;
         this.tls = tls;
-        // No test sends an order, so there is no auditor.
+        // No test sends an order, so there is no audit log.
         connections = new ShardConnections(
-                new LinkContext(loop, 0, tls, refusingNodeIds::add), topology, null, new NodeMetrics(0), this);
+                new LinkContext(loop, 0, tls, refusingNodeIds::add),
+                topology,
+                new RequestAuditor(null, () -> topology, () -> true, null),
+                new NodeMetrics(0),
+                this);
     }
 
     /** Listens on a free port, and returns it. */

@@ -218,6 +218,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getLargeBlockByteCount() {
+        return reader.getLargeBlockByteCount();
+    }
+
+    @Override
     public void setReadLimit(int byteCount) {
         reader.setReadLimit(byteCount);
     }

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationType;
@@ -189,6 +190,30 @@ class AdmissionTest {
 
             assertThat(responses).hasSize(100).allMatch(Response::hasTransaction);
             assertThat(script.sumCounters(EU, "hot_customer_requests_queued")).isPositive();
+        });
+    }
+
+    @Test
+    void scansThatEndBeforeALargeValueMakeTheirCustomerHot() {
+        FaultScript.run(FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes(), 1 << 20), script -> {
+            for (int index = 0; index < 8; index++) {
+                script.write(EU, "large" + index, "v".repeat(3 * VALUE_BYTES));
+            }
+            script.runForMillis(5_000);
+            Request scan = script.customer
+                    .createRequest()
+                    .setScan(Scan.newBuilder()
+                            .setPrefix(ByteString.copyFromUtf8("key"))
+                            .setLimit(10))
+                    .build();
+            long initialCount = script.sumCounters(EU, "hot_customer_requests_queued");
+
+            List<Response> responses = sendBatch(script, Collections.nCopies(100, scan), Long.MAX_VALUE);
+            script.waitUntil(() -> responses.size() == 100);
+            sendBatch(script, List.of(scan), Long.MAX_VALUE);
+
+            assertThat(responses).allMatch(response -> response.getScan().getRecordsCount() == 1);
+            assertThat(script.sumCounters(EU, "hot_customer_requests_queued")).isGreaterThan(initialCount);
         });
     }
 

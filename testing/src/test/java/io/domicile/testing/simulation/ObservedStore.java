@@ -128,6 +128,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public long getLargeBlockByteCount() {
+        return delegate.getLargeBlockByteCount();
+    }
+
+    @Override
     public void setReadLimit(int byteCount) {
         delegate.setReadLimit(byteCount);
     }

@@ -137,6 +137,40 @@ class RetryTest {
     }
 
     @Test
+    void moveWithAnEpochFromBeforeTheDepartureIsNoRepeat() {
+        FaultScript.run(script -> {
+            script.call(EU, script.createRehome(1));
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            Request move = createMove(script, "us");
+
+            assertFailure(script.call(EU, addExpectedEpoch(move, 1)), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            assertThat(script.call(EU, addExpectedEpoch(move, 2)).getMove().getState())
+                    .isEqualTo(MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void moveIsNoRepeatAfterTheCustomerHasReturnedToItsDestination() {
+        FaultScript.run(script -> {
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(US, BR), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+
+            assertFailure(script.call(EU, createMove(script, "us")), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+        });
+    }
+
+    @Test
+    void moveIsNoRepeatAfterAnErasureAtItsDestination() {
+        FaultScript.run(script -> {
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.call(US, createMove(script, "")).hasMove()).isTrue();
+
+            assertFailure(script.call(EU, createMove(script, "us")), FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+        });
+    }
+
+    @Test
     void repeatedErasureReturnsTheFirstResult() {
         FaultScript.run(script -> {
             Request erasure = keys.addKey(createMove(script, ""));

@@ -87,6 +87,10 @@ public final class RecordReader implements AutoCloseable {
         extentReader.setReadLimit(byteCount);
     }
 
+    public long getLargeBlockByteCount() {
+        return extentReader.getLargeBlockByteCount();
+    }
+
     public boolean isCold() {
         return extentReader.getSource().isCold();
     }

@@ -36,6 +36,7 @@ public final class ExtentReader {
     private final LongArrayList queuedEvictions = new LongArrayList();
 
     private int blockBufferBytes;
+    private long largeBlockByteCount;
     private long maxBlockBytes = Long.MAX_VALUE;
 
     public ExtentReader(ExtentSource source, SegmentStoreSettings settings, int blockBufferCapacityBytes) {
@@ -51,6 +52,11 @@ public final class ExtentReader {
         // A block that exceeds the normal size has one record.
         maxBlockBytes =
                 byteCount == 0 ? Long.MAX_VALUE : (long) byteCount + settings.blockBytes() + 2 * Limits.MAX_KEY_BYTES;
+    }
+
+    /** Returns the total size of the blocks above the normal size that this reader has read. */
+    public long getLargeBlockByteCount() {
+        return largeBlockByteCount;
     }
 
     public ExtentSource getSource() {
@@ -127,6 +133,7 @@ public final class ExtentReader {
             throw new ReadLimitException();
         }
         Slice block = readBytes(address, startOffset, endOffset - startOffset);
+        largeBlockByteCount += block.getLength() > settings.blockBytes() ? block.getLength() : 0;
         if (!extent.isBlockIntact(blockIndex, block.getArray(), block.getOffset())) {
             throw new CorruptDataException("block", address);
         }
