@@ -100,7 +100,8 @@ public final class RegionCommand {
             RegionRecovery recovery = new RegionRecovery(router, console, location);
             RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence);
             RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
-                    ? recordInterruptedRecovery(router, recovery).orElse(result)
+                    ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence))
+                            .orElse(result)
                     : result;
             console.printResult(reported, reported::formatText);
             if (result.incarnation() > 0) {
@@ -113,8 +114,7 @@ public final class RegionCommand {
     }
 
     /** Returns the last recovery if the history lacked it. The history keeps the first entry for each recovery. */
-    private Optional<RegionRecovery.Result> recordInterruptedRecovery(Router router, RegionRecovery recovery) {
-        RegionRecovery.Result last = recovery.readLastRecovery();
+    private Optional<RegionRecovery.Result> recordInterruptedRecovery(Router router, RegionRecovery.Result last) {
         if (last.incarnation() == 0) {
             return Optional.empty();
         }

@@ -119,7 +119,7 @@ final class RegionRecovery {
     }
 
     /** Returns the outcome of the last recovery of a serving jurisdiction. Its incarnation is 0 if there was none. */
-    Result readLastRecovery() {
+    Result readLastRecovery(RecoveryEvidence evidence) {
         List<ShardReport> answers = router.getClient(jurisdiction).asBlocking().getShardReports();
         List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(router.getTopology(), answers);
         RecoveryProcedure run = RecoveryProcedure.readFinishedRun(reports);
@@ -138,7 +138,7 @@ final class RegionRecovery {
                 run.getReerasedCustomerCount(),
                 run.listLostCustomers(),
                 run.listUndoneMoves(),
-                List.of(),
+                listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
                 run.listCustomersWithGaps(),
                 run.listRolledBackCustomers());
@@ -234,10 +234,14 @@ final class RegionRecovery {
                 procedure.getReerasedCustomerCount(),
                 procedure.listLostCustomers(),
                 procedure.listUndoneMoves(),
-                evidence.listUncertain().stream().map(Digest::toString).toList(),
+                listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
                 procedure.listCustomersWithGaps(),
                 procedure.listRolledBackCustomers());
+    }
+
+    private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
+        return evidence.listUncertain().stream().map(Digest::toString).toList();
     }
 
     /** Just after a restart, no leader can say whether the jurisdiction serves or an earlier run is unfinished. */

@@ -172,14 +172,23 @@ final class CustomerResolver {
                         : IntStream.empty());
     }
 
-    /** A tie goes to the other jurisdictions, since a restored log can end with an entry that was never committed. */
+    /**
+     * A restored log can end with an entry that was never committed, so a tie goes to the other jurisdictions. An arrival
+     * here wins it, since it follows the source's commit of that attempt.
+     */
     private @Nullable Location findNewestLocation() {
         Location local = Location.deduce(previous, jurisdiction);
         Location foreign = records.stream()
                 .map(ForeignRecord::location)
                 .max(Comparator.comparingInt(Location::attempt))
                 .orElse(null);
-        return foreign == null || (local != null && local.attempt() > foreign.attempt()) ? local : foreign;
+        if (local == null || foreign == null) {
+            return local == null ? foreign : local;
+        }
+        boolean hasArrived = Customers.isResident(previous)
+                && foreign.attempt() > 0
+                && previous.getGeneration() == foreign.attempt();
+        return local.attempt() > foreign.attempt() || hasArrived ? local : foreign;
     }
 
     /** Finds the complete copy of a move from here that has writes which this jurisdiction lost. */

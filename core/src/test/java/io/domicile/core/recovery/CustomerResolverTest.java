@@ -174,6 +174,27 @@ class CustomerResolverTest {
                 .containsExactly(MoveState.MOVE_STATE_ERASING);
     }
 
+    @Test
+    void arrivalOutranksRestoredErasureOfItsSourceWithSameAttempt() {
+        CustomerHeader arrived = CustomerHeader.newBuilder()
+                .setGeneration(2)
+                .setPlacement(Placement.newBuilder()
+                        .setResidence(Residence.RESIDENCE_RESIDENT)
+                        .setAttempt(2))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(arrived);
+        CustomerSummary erased = CustomerSummary.newBuilder()
+                .setGeneration(2)
+                .setReconciling(true)
+                .build();
+        List<ForeignRecord> records = List.of(new ForeignRecord("eu", new Location(2, "eu"), erased));
+
+        new CustomerResolver("us", arrived, records, INCARNATION, 0, change).resolve(false);
+
+        assertThat(change.getClear()).isFalse();
+        assertThat(change.getHeader().getPlacement().getResidence()).isEqualTo(Residence.RESIDENCE_RESIDENT);
+    }
+
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
         CustomerSummary summary = CustomerSummary.newBuilder()
                 .setResidence(Residence.RESIDENCE_PREPARED)

@@ -214,7 +214,7 @@ class RepairIT {
     }
 
     @Test
-    void reportsAndRecordsRecoveryWhoseCommandWasInterrupted() {
+    void reportsAndRecordsRecoveryWhoseCommandWasInterrupted(@TempDir Path files) throws IOException {
         Curl brazil = new Curl(CLUSTER, "br-1", "admin");
         brazil.createCustomer("br:late");
         CLUSTER.runLocal("kill", "us-3");
@@ -222,9 +222,15 @@ class RepairIT {
         List.of("us-1", "us-2").forEach(region -> CLUSTER.runLocal("wipe", region));
         List.of("us-1", "us-2", "us-3").forEach(region -> CLUSTER.runLocal("restart", region));
         recoverWithoutCommand("us-3", List.of("eu", "br"));
+        String digest = "a".repeat(32);
+        Path auditLog = Files.writeString(files.resolve("audit.jsonl"), """
+                {"format_version": 1, "id": "1", "node": "us-1-0", "order": {"action": "erase", "customer_digest": "%s"}}
+                """.formatted(digest));
 
-        assertThat(runRecover("us-3", "--accept-data-loss").requireSuccess().stdout())
-                .contains("Lost: " + arrival);
+        assertThat(runRecover("us-3", "--accept-data-loss", "--audit-logs", auditLog.toString())
+                        .requireSuccess()
+                        .stdout())
+                .contains("Lost: " + arrival, digest + " has an unknown outcome");
 
         assertThat(CLUSTER.runCommand("history", "--region", "us-1")
                         .requireSuccess()
