@@ -6,8 +6,8 @@
 receives only the new home's log. The other two regions then lose their disks. After `region recover`, no gap is listed, and
 
 - with a discarded re-home, the customer is served with half of a transfer;
-- with enough discarded writes, those are served in place of an acknowledged write that the disk has. In the simulator, the
-  replicas then apply different changes with one sequence number.
+- with enough discarded writes, a replica applies those in place of an acknowledged write that the disk has, and the replicas
+  differ at one sequence number. The simulator shows this case. It was not confirmed on real processes.
 
 **Cause.** The recovery commits the discarded entries, and `Partition.tryApply` orders the three logs by sequence numbers alone.
 
