@@ -104,6 +104,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public long countShardHeldBytes() {
+        return partitions.countHeldBytes();
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return listener.hasBacklogCapacity();
     }

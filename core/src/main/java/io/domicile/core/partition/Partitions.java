@@ -92,6 +92,14 @@ public final class Partitions implements Heartbeats.Groups {
         return byteCount;
     }
 
+    long countHeldBytes() {
+        long byteCount = 0;
+        for (RaftGroup group : groups) {
+            byteCount += group.getCompactor().countHeldBytes();
+        }
+        return byteCount;
+    }
+
     /** Returns whether a group receives or applies a backlog, behind which changes of the other groups may be held. */
     boolean hasBacklog() {
         for (RaftGroup group : groups) {

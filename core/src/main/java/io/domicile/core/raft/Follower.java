@@ -216,12 +216,14 @@ final class Follower {
 
     /**
      * Returns whether too many committed entries wait for a merge, for which no other limit counts them. A merge needs no
-     * entry of any log, so the refusal of further ones ends with it.
+     * entry of any log, so the refusal of further ones ends with it. A quorum may need this follower, so a group may use
+     * the whole limit of the shard, and keeps a fraction of it when other groups have used it up.
      */
     private boolean isBlockedByMerge() {
         return stateMachine.isMerging()
                 && log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex())
-                        > settings.retainedLogBytes() / RETAINED_BYTES_PER_HELD_BYTE;
+                        > settings.retainedLogBytes() / RETAINED_BYTES_PER_HELD_BYTE
+                && stateMachine.countShardHeldBytes() > settings.retainedLogBytes();
     }
 
     private void followLeader(Replica from, long term) {

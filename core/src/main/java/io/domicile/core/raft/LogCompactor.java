@@ -35,6 +35,11 @@ public final class LogCompactor {
         return log.countBytes(stateMachine.getAppliedIndex(), log.getLastIndex());
     }
 
+    /** Returns the size of the committed entries above the applied index. */
+    public long countHeldBytes() {
+        return log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex());
+    }
+
     /** Returns the size of the entries above the commit index. */
     public long countUncommittedBytes() {
         return log.countBytes(log.getCommitIndex(), log.getLastIndex());

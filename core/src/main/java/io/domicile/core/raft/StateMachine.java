@@ -14,6 +14,9 @@ public interface StateMachine {
     /** Returns whether there is memory for more entries that this replica cannot apply at once. */
     boolean hasBacklogCapacity();
 
+    /** Returns the sum of {@link LogCompactor#countHeldBytes} over the groups that share this replica's memory. */
+    long countShardHeldBytes();
+
     /** Returns the multiple of the normal rate at which a busy leader should send missed entries. It may be 0. */
     int getBacklogRateFactor();
 

@@ -388,6 +388,11 @@ final class TestReplica
     public void requestBacklogSlices() {}
 
     @Override
+    public long countShardHeldBytes() {
+        return 0;
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return true;
     }

@@ -8,6 +8,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An empty replica copies a customer of 300 chunks, with one value of many fragments. */
 class CatchUpStreamTest {
@@ -54,20 +55,7 @@ class CatchUpStreamTest {
     @Test
     void rehomeDuringTheCopyHoldsBoundedChanges() {
         FaultScript.run(SETTINGS, script -> {
-            SimulatedNode replica = script.getNode(EU, 2);
-            replica.holdDown(false);
-            for (int index = 0; index < 4 * CHUNK_COUNT; index++) {
-                script.write(EU, "document/" + index, VALUE);
-            }
-            script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
-                    60_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
-            replica.release();
-            script.waitUntil(() -> script.sumCounters(EU, "copies_continued") > 0);
-
-            script.call(EU, script.createRehome(1));
-            for (int index = 0; index < 100; index++) {
-                script.write(EU, "key", VALUE + index);
-            }
+            SimulatedNode replica = rehomeDuringMerge(script, 4 * CHUNK_COUNT, VALUE, 100);
 
             assertThat(script.getCounter(replica, "customers_copied")).isZero();
             assertThat(script.getCounter(replica, "entries_held") * CHUNK_BYTES)
@@ -76,6 +64,53 @@ class CatchUpStreamTest {
             script.runForMillis(1_000);
             assertThat(readValue(script, replica, "key")).isEqualTo(VALUE + 99);
         });
+    }
+
+    @Test
+    void mergingFollowerCompletesQuorumWhileHeldChangesFitIntoMemory() {
+        FaultScript.run(SETTINGS.withBufferBytes(1 << 20, 30_000), CatchUpStreamTest::assertCommitDuringMerge);
+    }
+
+    @Test
+    @ExpectedToFail("Held entries stay in memory, so a follower at its limit acknowledges none until its merge ends")
+    void mergingFollowerCompletesQuorumWhenHeldChangesExceedMemory() {
+        FaultScript.run(SETTINGS, CatchUpStreamTest::assertCommitDuringMerge);
+    }
+
+    private static void assertCommitDuringMerge(FaultScript script) {
+        // The documents exceed the leader's minimum retention of 1 MiB, and take less than homeFollowMillis.
+        SimulatedNode replica = rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 30);
+        assertThat(script.getCounter(replica, "entries_held")).isBetween(1L, 30L);
+        script.getNode(EU, 0).holdDown(false);
+
+        script.write(EU, "key", "last");
+
+        assertThat(script.getCounter(replica, "customers_copied")).isZero();
+        script.getNode(EU, 0).release();
+        script.waitUntil(() -> script.getCounter(replica, "customers_copied") > 0);
+        script.waitUntilSettled();
+        script.runForMillis(1_000);
+        assertThat(readValue(script, replica, "key")).isEqualTo("last");
+    }
+
+    /** Returns a merging replica, for which {@code writeCount} changes in the new home's log follow a gap. */
+    private static SimulatedNode rehomeDuringMerge(
+            FaultScript script, int documentCount, String document, int writeCount) {
+        SimulatedNode replica = script.getNode(EU, 2);
+        replica.holdDown(false);
+        for (int index = 0; index < documentCount; index++) {
+            script.write(EU, "document/" + index, document);
+        }
+        script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
+                60_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
+        replica.release();
+        script.waitUntil(() -> script.sumCounters(EU, "copies_continued") > 0);
+
+        script.call(EU, script.createRehome(1));
+        for (int index = 0; index < writeCount; index++) {
+            script.write(EU, "key", VALUE + index);
+        }
+        return replica;
     }
 
     private static SimulatedNode startRebuild(FaultScript script) {
