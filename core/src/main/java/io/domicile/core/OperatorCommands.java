@@ -25,8 +25,10 @@ import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.protocol.wire.Voter;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
@@ -166,6 +168,11 @@ final class OperatorCommands {
             }
             report.setVoting(partition.isVoting());
         }
+        Stream.concat(memberships.stream(), partition.getGroups().stream().map(RaftGroup::getMembership))
+                .flatMap(membership -> Quorums.listVoters(membership).stream())
+                .map(Voter::getNodeId)
+                .distinct()
+                .forEach(report::addVoterNodeIds);
         return report;
     }
 }

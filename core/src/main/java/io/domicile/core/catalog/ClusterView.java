@@ -38,6 +38,15 @@ public record ClusterView(
         return streamLiveReplicas(partition, id -> id == nodeId).anyMatch(ReplicaReport::getVoting);
     }
 
+    /** Returns whether any report, however old, has a voter of {@code partition} on one of {@code nodeIds}. */
+    boolean hasVoter(Set<Integer> nodeIds, int partition) {
+        return reports.stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> replica.getPartition() == partition)
+                .flatMap(replica -> replica.getVoterNodeIdsList().stream())
+                .anyMatch(nodeIds::contains);
+    }
+
     /** Returns whether a live replica leads or closely follows all three groups of {@code partition}. */
     boolean isServing(int partition) {
         return streamLiveReplicas(partition, _ -> true).anyMatch(replica -> !replica.getLagging());

@@ -187,7 +187,8 @@ public final class MapEdits {
         MapDraft draft = new MapDraft(topology, location.jurisdiction());
         for (int partition = 0; partition < draft.getPartitionCount(); partition++) {
             List<Topology.Replica> replicas = draft.getReplicas(partition);
-            if (replicas.stream().noneMatch(replica -> removedIds.contains(replica.nodeId()))) {
+            if (replicas.stream().noneMatch(replica -> removedIds.contains(replica.nodeId()))
+                    && !view.hasVoter(removedIds, partition)) {
                 continue;
             }
             for (int region = 0; region < Topology.REGION_COUNT; region++) {

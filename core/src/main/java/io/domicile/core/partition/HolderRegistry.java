@@ -116,7 +116,8 @@ public final class HolderRegistry {
         Map<Disk, Holder> holders = new LinkedHashMap<>();
         streamHolders()
                 .filter(holder -> !holder.hasRelease())
-                .map(holder -> holder.toBuilder().clearReplicaId().build())
+                .map(holder ->
+                        holder.toBuilder().clearReplicaId().clearIncarnation().build())
                 .forEach(holder -> holders.merge(
                         new Disk(holder), holder, (first, second) -> first.getRetired() ? second : first));
         return List.copyOf(holders.values());

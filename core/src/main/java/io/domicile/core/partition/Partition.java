@@ -106,7 +106,7 @@ public final class Partition {
             proposals[home] =
                     new Proposals(entryIndex -> readEntry(group, entryIndex).getChange());
         }
-        holderCheck = new HolderCheck(groups);
+        holderCheck = new HolderCheck(groups, replicas);
         prefetcher = groupFactory.getPrefetcher();
     }
 

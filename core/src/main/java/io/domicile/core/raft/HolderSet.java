@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The disks that may hold a partition's data. A holder is only ever added, then retired or released, so merging is
- * idempotent, and replaying an old entry cannot undo a newer one.
+ * idempotent, and replaying an old entry cannot undo a newer one. A release is final within its incarnation.
  */
 public final class HolderSet {
     private final List<Holder> holders = new ArrayList<>();
@@ -17,6 +17,14 @@ public final class HolderSet {
     /** Returns whether the holder's disk is neither destroyed nor erased. */
     public static boolean isLive(Holder holder) {
         return !holder.getRetired() && !holder.hasRelease();
+    }
+
+    /** Returns whether {@code holder} is {@code existing} in a later incarnation. A retirement is never superseded. */
+    public static boolean supersedes(Holder holder, Holder existing) {
+        return holder.getReplicaId() == existing.getReplicaId()
+                && holder.getDiskId() == existing.getDiskId()
+                && holder.getIncarnation() > existing.getIncarnation()
+                && !existing.getRetired();
     }
 
     void setChangeListener(Runnable listener) {
@@ -28,7 +36,7 @@ public final class HolderSet {
         Holder existing = find(holder.getReplicaId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);
-        } else if (isLive(existing)) {
+        } else if (supersedes(holder, existing) || (isLive(existing) && !supersedes(existing, holder))) {
             holders.set(holders.indexOf(existing), holder);
         }
     }

@@ -25,7 +25,7 @@ final class LostDisks {
         Map<Integer, Long> currentDiskIds = new HashMap<>();
         reports.forEach(
                 report -> currentDiskIds.put(report.nodeId(), report.status().getDiskId()));
-        Map<Integer, List<Holder>> holders = groupByNode(reports, ShardStatus::getHoldersList);
+        Map<Integer, List<Holder>> holders = groupByNode(reports, LostDisks::listKnownDisks);
         Map<Integer, List<Holder>> releasedDisks =
                 groupByNode(reports, status -> status.getRecovery().getReleasedDisksList());
         List<Holder> lostDisks = new ArrayList<>();
@@ -50,6 +50,13 @@ final class LostDisks {
                     .forEach(lostDisks::add);
         }
         return lostDisks;
+    }
+
+    /** An interrupted run has added the current disks to the holder sets, but its lost disks are only in its plans. */
+    private static List<Holder> listKnownDisks(ShardStatus status) {
+        List<Holder> disks = new ArrayList<>(status.getHoldersList());
+        status.getRecovery().getPlansList().forEach(plan -> disks.addAll(plan.getLostDisksList()));
+        return disks;
     }
 
     private static Map<Integer, List<Holder>> groupByNode(

@@ -136,7 +136,7 @@ final class PartitionSurvey {
         return spansQuorum(listed.stream().filter(this::hasCopy).map(Topology.Replica::region));
     }
 
-    RecoveryPlan createPlan(int incarnation) {
+    RecoveryPlan createPlan(int incarnation, List<Report> reports) {
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().setPartition(partition);
         Set<Holder> holders = new LinkedHashSet<>();
         copies.stream()
@@ -157,7 +157,19 @@ final class PartitionSurvey {
                     .setReplicaId(isListed ? replicaId : MapRanges.getUnlistedReplicaId(incarnation))
                     .setNodeId(nodeId)
                     .setDiskId(copy.report.status().getDiskId())
+                    .setIncarnation(incarnation)
                     .build());
+        }
+        // A node that has just received the map may open its replica later, under an id that a log has released.
+        for (Report report : reports) {
+            listed.stream()
+                    .filter(replica -> replica.nodeId() == report.nodeId() && !hasCopy(replica))
+                    .forEach(replica -> holders.add(Holder.newBuilder()
+                            .setReplicaId(replica.id())
+                            .setNodeId(replica.nodeId())
+                            .setDiskId(report.status().getDiskId())
+                            .setIncarnation(incarnation)
+                            .build()));
         }
         IntStream.range(0, Topology.REGION_COUNT)
                 .mapToObj(this::selectVoter)

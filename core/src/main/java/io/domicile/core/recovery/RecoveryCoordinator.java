@@ -285,8 +285,11 @@ public final class RecoveryCoordinator {
         return partitions.getGroups().stream()
                 .flatMap(group -> group.getHolders().stream())
                 .filter(Holder::hasRelease)
-                .map(holder ->
-                        holder.toBuilder().clearRelease().clearReplicaId().build())
+                .map(holder -> holder.toBuilder()
+                        .clearRelease()
+                        .clearReplicaId()
+                        .clearIncarnation()
+                        .build())
                 .distinct()
                 .toList();
     }

@@ -175,8 +175,18 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
-            incarnation = selectIncarnation(statuses);
-            planned.forEach(survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation)));
+            int nextIncarnation = selectIncarnation(statuses);
+            if (topology.jurisdictions().stream()
+                    .anyMatch(each -> each.version() >= MapRanges.getFirstVersion(nextIncarnation))) {
+                // Only the operator knows that another jurisdiction has used this number. The nodes refuse to skip one,
+                // so they store an order that never starts.
+                return ForcedRebuild.newBuilder()
+                        .setIncarnation(nextIncarnation)
+                        .build();
+            }
+            incarnation = nextIncarnation;
+            planned.forEach(
+                    survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation, reports)));
             lostDisks = LostDisks.listLostDisks(map, reports);
         }
         requirePlansCoverReplicas(surveys);

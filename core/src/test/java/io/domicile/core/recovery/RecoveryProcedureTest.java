@@ -119,6 +119,36 @@ class RecoveryProcedureTest {
         assertThat(procedure.planOrder(topology, reports).getIncarnation()).isEqualTo(5);
     }
 
+    @Test
+    void selectsIncarnationAboveThatOfOperatorsForeignMap() {
+        List<Topology.Region> foreignRegions = IntStream.range(3, 6)
+                .mapToObj(id ->
+                        new Topology.Region("us-" + id, List.of(new Topology.Node(id, "node-" + id, "host", 1, 2, 3))))
+                .toList();
+        Topology topology = new Topology(
+                "test",
+                1,
+                1,
+                List.of(
+                        TOPOLOGY.jurisdictions().getFirst(),
+                        new Topology.Jurisdiction("us", foreignRegions, MapRanges.getFirstVersion(2), List.of())),
+                List.of());
+        GroupStatus.Builder group =
+                GroupStatus.newBuilder().setTerm(1).setElectable(true).setRecovering(true);
+        ShardStatus.Builder status = ShardStatus.newBuilder().addGroups(group).addGroups(group.setPartition(1));
+
+        for (int highest = 0; procedure.getIncarnation() == 0; highest++) {
+            status.setRecovery(RecoveryStatus.newBuilder().setHighestIncarnation(highest));
+            List<Report> reports = IntStream.range(0, 3)
+                    .mapToObj(id -> new Report(id, "node-" + id, id, status.build()))
+                    .toList();
+            // The nodes refuse any higher number.
+            assertThat(procedure.planOrder(topology, reports).getIncarnation()).isEqualTo(highest + 1);
+        }
+
+        assertThat(procedure.getIncarnation()).isEqualTo(3);
+    }
+
     private static Report createReport(int region, GroupStatus.Builder group) {
         return new Report(
                 region,

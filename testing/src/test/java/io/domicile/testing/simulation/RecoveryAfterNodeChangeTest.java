@@ -10,14 +10,21 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.Obstacles;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.NodeReport;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +172,77 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    void repeatedRecoveryKeepsPlaceholderOfLostDisk() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            SimulatedNode added = replaceNode(firstNodes.getFirst());
+            // This edit gives the operator a map with the replicas of the added node.
+            editMap((topology, _) -> MapEdits.resumeNode(topology, firstNodes.getFirst().machine.name));
+            Device lostDevice = added.getDevice();
+            restoreCopies(copies, List.of());
+            lostDevice.retired = false;
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.start();
+            script.waitUntil(() -> operator.listReports().stream()
+                    .flatMap(report -> report.status().getHoldersList().stream())
+                    .anyMatch(holder -> holder.getNodeId() == added.nodeId));
+
+            ForcedRebuild repeatedOrder = new RecoveryProcedure(List.of(), List.of())
+                    .planOrder(operator.getTopology(), operator.listReports());
+
+            assertThat(repeatedOrder.getIncarnation()).isEqualTo(2);
+            assertThat(repeatedOrder.getLostDisksList()).map(Holder::getDiskId).contains((long) added.nodeId);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recoversFromNewerCopiesThatHaveReleasedVoters(int replacedCount) {
+        runScript(() -> {
+            List<SimulatedNode> drainedNodes = firstNodes.subList(0, replacedCount);
+            drainedNodes.forEach(node -> addNode(node.machine.region));
+            Topology.Jurisdiction grown = script.cluster.maps.getMap(EU);
+            for (SimulatedNode node : drainedNodes) {
+                editMap((topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+            }
+            waitForChanges();
+            List<Copy> copies = takeCopies(script.cluster.listNodes(EU));
+            // An earlier recovery from older copies has published the initial replicas again.
+            Topology.Jurisdiction recovered = new Topology.Jurisdiction(
+                    grown.name(), grown.regions(), MapRanges.getFirstVersion(1), listInitialReplicas());
+            Runnable endLoss = restoreCopies(copies, List.of());
+            script.cluster.maps.observeMap(recovered);
+
+            recoverAndExpectValue(endLoss, "old");
+        });
+    }
+
+    @Test
+    void refusesRemovalOfVoterWhoseMoveWasReverted() {
+        runScript(() -> {
+            SimulatedNode voter = replaceNode(firstNodes.get(1));
+            List<NodeReport> reports = Stream.of(firstNodes.get(0), firstNodes.get(1))
+                    .map(node -> NodeReport.newBuilder()
+                            .setNodeId(node.nodeId)
+                            .addHolderNodeIds(voter.nodeId)
+                            .addAllReplicas(node.findShard(0).getStatus().getReplicasList())
+                            .build())
+                    .toList();
+            Set<Integer> liveNodeIds = Set.of(firstNodes.get(0).nodeId, firstNodes.get(1).nodeId);
+            ClusterView view = new ClusterView(liveNodeIds, Set.of(), Set.of(), reports, Map.of(), OBSERVATION_MILLIS);
+            Topology.Jurisdiction map = script.cluster.maps.getMap(EU);
+            Topology reverted = script.cluster
+                    .maps
+                    .getTopology()
+                    .withJurisdiction(new Topology.Jurisdiction(
+                            map.name(), map.regions(), map.version() + 1, listInitialReplicas()));
+
+            assertThatThrownBy(() -> MapEdits.removeNode(reverted, voter.machine.name, view, true))
+                    .hasMessageContaining(firstNodes.get(2).machine.name + " is down too");
+        });
+    }
+
+    @Test
     void moveWaitsForRestoredDiskThatWasReleased() {
         runScript(() -> {
             SimulatedNode drained = firstNodes.getFirst();
@@ -297,6 +375,14 @@ class RecoveryAfterNodeChangeTest {
     private void editMap(BiFunction<Topology, ClusterView, Topology.Jurisdiction> edit) {
         editor.addEdit("edit the map", false, edit);
         script.waitUntil(() -> editor.findPendingEdit() == null);
+    }
+
+    private List<List<Topology.Replica>> listInitialReplicas() {
+        Topology initial = script.cluster.scenario.topology();
+        return IntStream.rangeClosed(0, initial.getCatalogPartition())
+                .mapToObj(partition ->
+                        initial.listReplicas(initial.jurisdictions().get(EU), partition))
+                .toList();
     }
 
     private Machine findSpare(int region) {
