@@ -50,6 +50,10 @@ final class LogRecovery {
                 throw new UncheckedIOException(
                         new IOException("No space is left to replace the missing log segment at offset " + offset));
             }
+            if (!segmentOffsets.contains(offset)) {
+                // The manifest lists the recreated segment already, so commits use it without another directory sync.
+                files.syncDirectory();
+            }
         }
         files.eraseRange(firstSegmentOffset, manifest.getStartOffset());
 

@@ -63,6 +63,10 @@ final class SegmentFiles implements AutoCloseable {
         return true;
     }
 
+    void syncDirectory() {
+        disk.syncDirectory();
+    }
+
     /** Opens an existing segment for a scan. */
     void openSegment(long segmentOffset) {
         openFiles.put(getSegmentNumber(segmentOffset), disk.openFile(getFileName(segmentOffset)));

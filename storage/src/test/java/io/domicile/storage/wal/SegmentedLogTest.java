@@ -252,6 +252,26 @@ class SegmentedLogTest {
     }
 
     @Test
+    void recordInRecreatedSegmentSurvivesPowerLossAndIsErased() {
+        // Extends the log in advance, since an extension after the repair would sync the directory.
+        commitRecords(4);
+        openDirectory().deleteFile(SegmentFiles.getFileName(0));
+        openDirectory().syncDirectory();
+        reopenLog();
+        truncateAll();
+        ByteString record = createRecord(4);
+        log.append(Slice.copyOf(record));
+        flushUntilIdle();
+
+        device.restoreSnapshot(device.copyDurableState(scheduler).takeSnapshot());
+
+        assertThat(reopenLog()).containsExactly(record);
+        assertThat(log.isDamaged()).isFalse();
+        truncateAll();
+        assertThat(device.containsBytes(record.toByteArray())).isFalse();
+    }
+
+    @Test
     void crashDuringRepairDoesNotHideDamage() {
         commitRecords(12);
         device.corruptBit("log/segment-0000000000000000", 20);
