@@ -8,15 +8,20 @@ import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The write-ahead logs of a node. Each recovers on its own thread, while its shards open their stores. */
 final class NodeLogs implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLogs.class);
+
     private final NavigableMap<Integer, CompletableFuture<SharedLog>> logsByFirstShardIndex = new TreeMap<>();
 
     /** Is called once, before the shards start. */
@@ -49,8 +54,16 @@ final class NodeLogs implements AutoCloseable {
     public void close() {
         logsByFirstShardIndex
                 .values()
-                .forEach(log -> log.thenAccept(SharedLog::close)
+                .forEach(log -> log.thenAccept(NodeLogs::shutDownLog)
                         .exceptionally(_ -> null)
                         .join());
+    }
+
+    private static void shutDownLog(SharedLog log) {
+        try {
+            log.shutDown();
+        } catch (UncheckedIOException e) {
+            LOG.error("Cannot record the end of the write-ahead log; check the disk", e);
+        }
     }
 }

@@ -87,6 +87,17 @@ public final class SharedLog implements AutoCloseable {
                 this, streams.get(index), recoveredStreams.get(index), commitCycle, shardExecutor, scheduler, onClosed);
     }
 
+    /** Stores the end of the durable records in the manifest, blocking, and closes the log. The shards must have stopped. */
+    public void shutDown() {
+        commitQueue.close();
+        maintenanceQueue.close();
+        try {
+            maintenance.storeSyncedOffset();
+        } finally {
+            close();
+        }
+    }
+
     /** Releases resources without making anything durable. No stream may be used afterwards. */
     @Override
     public void close() {

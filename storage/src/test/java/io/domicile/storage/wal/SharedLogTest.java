@@ -108,6 +108,28 @@ class SharedLogTest {
     }
 
     @Test
+    void lostTailAfterShutdownIsReportedAsDamage() {
+        SharedLog log = reopenLog();
+        writers.getFirst().appendRecord(1);
+        flushUntilIdle();
+        SimulatedDisk.Snapshot unwritten = device.takeSnapshot();
+        writers.getLast().appendRecord(1);
+        writers.getLast().log.flush();
+        scheduler.runUntil(() -> writers.getLast().log.getDurablePosition() == 1);
+
+        log.shutDown();
+
+        SimulatedDisk.Snapshot intact = device.takeSnapshot();
+        reopenLog();
+        assertThat(writers).noneMatch(writer -> writer.log.isDamaged());
+        writers.forEach(Writer::checkReplay);
+
+        device.restoreSnapshot(intact.replaceFiles(path -> path.contains("segment-"), unwritten));
+        reopenLog();
+        assertThat(writers).allMatch(writer -> writer.log.isDamaged());
+    }
+
+    @Test
     void otherStreamCountIsRefusedWithoutChanges() {
         long mutationCount = device.getMutationCount();
 
@@ -147,13 +169,14 @@ class SharedLogTest {
         reopenLog();
     }
 
-    private void reopenLog() {
+    private SharedLog reopenLog() {
         device.crash();
         SharedLog log = SharedLog.open(openDirectory(), SETTINGS, STREAM_COUNT, CommitCycle.SINGLE_COMMITS);
         for (Writer writer : writers) {
             writer.acknowledgedPosition = writer.log == null ? 0 : writer.log.getDurablePosition();
             writer.log = log.openStream(writer.index, Runnable::run, Scheduler.createUnpaced());
         }
+        return log;
     }
 
     private void flushUntilIdle() {
