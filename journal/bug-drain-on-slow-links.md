@@ -18,3 +18,7 @@ customer did not show the bug: it needs writes in several partitions and homes.
 **Still open.** A copy takes half of a link. With writes at 60% of each link, their latency grew for 30 s, and 11 failed in
 the simulator even with the fix. The test therefore has 45%, at which it also fails without the fix. At 75% no write failed
 in one run.
+
+A later series had one run per load. No write failed at 56%, and 1 to 12 did at each of 60, 64, 68, 72, 76 and 80%. At 84 and 88%,
+writes failed before the drain. `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` is expected to fail. It has seven loads,
+because the outcome at one load depends on the simulator's schedule.

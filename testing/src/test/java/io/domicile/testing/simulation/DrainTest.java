@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.simulation.Environment.require;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,11 +15,14 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Drains the first node of a region onto a second one. */
 class DrainTest {
@@ -46,8 +50,24 @@ class DrainTest {
 
     @Test
     void drainOverSlowLinksFailsNoWrite() {
-        // The writes of each home take 45% of its links.
-        int valueBytes = LINK_BYTES_PER_SECOND * WRITE_INTERVAL_MILLIS * Topology.REGION_COUNT / 1_000 * 45 / 100;
+        checkDrainOverSlowLinks(45);
+    }
+
+    /** Whether a write fails at one load depends on the schedule, so the test has several. */
+    @Test
+    @ExpectedToFail(
+            value = "A copy takes half of a link that the writes need",
+            withExceptions = AssertionFailedError.class)
+    void drainFailsNoWriteAboveHalfOfLinkBandwidth() {
+        for (int loadPercent : List.of(72, 70, 68, 66, 64, 62, 60)) {
+            checkDrainOverSlowLinks(loadPercent);
+        }
+    }
+
+    /** The writes of each home take {@code loadPercent} of its links. */
+    private static void checkDrainOverSlowLinks(int loadPercent) {
+        int valueBytes =
+                LINK_BYTES_PER_SECOND * WRITE_INTERVAL_MILLIS * Topology.REGION_COUNT / 1_000 * loadPercent / 100;
         FaultScript.runWithNeighbors(
                 GROUP_COUNT, FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes() / SCALE), script -> {
                     for (Customer neighbor : script.neighbors) {
@@ -65,10 +85,13 @@ class DrainTest {
                             (from, to) ->
                                     from.jurisdiction == EU && to.jurisdiction == EU && from.region != to.region));
                     long startMillis = script.getNowMillis();
-                    assertThat(countFailedWrites(
-                                    script, valueBytes, () -> script.getNowMillis() - startMillis > 20_000))
-                            .as("before the drain")
-                            .isZero();
+                    long failedCount =
+                            countFailedWrites(script, valueBytes, () -> script.getNowMillis() - startMillis > 20_000);
+                    // It throws no AssertionFailedError, so an overloaded link does not count as the expected failure.
+                    require(
+                            failedCount == 0,
+                            Invariant.LIVENESS,
+                            () -> failedCount + " writes failed before the drain");
 
                     SimulatedNode node = startDrain(script, 0);
                     assertThat(countFailedWrites(script, valueBytes, () -> isDrained(script, node)))
