@@ -32,6 +32,9 @@ final class ModelCluster implements Clock {
     static final BalancerSettings SETTINGS = BalancerSettings.DEFAULT.withDeadNodeDelayMillis(30_000);
     static final long REPLICA_BYTES = 10L << 30;
 
+    /** The balancer may read a node's last report one tick after it was written. */
+    private static final long MAX_VIEW_LAG_MILLIS = NodeMonitor.LIVENESS_TIMEOUT_MILLIS + 1000;
+
     final InMemoryCatalogStore store = new InMemoryCatalogStore();
     final Catalog catalog = new Catalog(store);
     final Set<Integer> stoppedNodeIds = new HashSet<>();
@@ -69,10 +72,20 @@ final class ModelCluster implements Clock {
         final int id;
         final CatalogAgent agent;
         Topology known = topology;
+        long startMillis;
+        long lastTickMillis;
 
         ModelNode(int id) {
             this.id = id;
             this.agent = new CatalogAgent(id, store, this, ModelCluster.this, SETTINGS);
+        }
+
+        void tickAgent() {
+            if (nowMillis - lastTickMillis > 1000) {
+                startMillis = nowMillis;
+            }
+            lastTickMillis = nowMillis;
+            agent.tick();
         }
 
         @Override
@@ -201,9 +214,8 @@ final class ModelCluster implements Clock {
             advanceShards();
             for (int region = 0; region < 3; region++) {
                 listRunningNodes(region)
-                        .forEach(node -> nodes.computeIfAbsent(node.id(), ModelNode::new)
-                                .agent
-                                .tick());
+                        .forEach(node ->
+                                nodes.computeIfAbsent(node.id(), ModelNode::new).tickAgent());
             }
             Topology previous = topology;
             nodes.values()
@@ -247,10 +259,7 @@ final class ModelCluster implements Clock {
                     boolean isReverted = after.stream()
                             .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
                     if (isReverted) {
-                        assertThat(stoppedNodeIds.contains(replica.nodeId())
-                                        || topology.getNode(replica.nodeId()).state() == NodeState.REMOVED)
-                                .as("the target of a reverted move is down")
-                                .isTrue();
+                        checkRevert(replica, after);
                     } else {
                         assertThat(replica.id()).as("a pruned id").isLessThan(getVoterId(partition, replica.region()));
                     }
@@ -273,6 +282,36 @@ final class ModelCluster implements Clock {
             assertThat(learners).as("running learners of one partition").hasSizeLessThanOrEqualTo(1);
         }
         assertThat(incomingCounts.values()).allMatch(count -> count <= SETTINGS.maxMovesPerNode());
+    }
+
+    /** A move may be reverted only if {@code target} is dead, a source can take over, and no other target exists. */
+    private void checkRevert(Replica target, List<Replica> remainingReplicas) {
+        NodeState state = topology.getNode(target.nodeId()).state();
+        if (state != NodeState.REMOVED) {
+            assertThat(getDowntimeMillis(target.nodeId()))
+                    .as("the downtime of the target of a reverted move")
+                    .isGreaterThanOrEqualTo(state == NodeState.ACTIVE ? SETTINGS.deadNodeDelayMillis() : 1);
+        }
+        List<Integer> listedIds =
+                remainingReplicas.stream().map(Replica::nodeId).toList();
+        List<Integer> activeIds = getMap().regions().get(target.region()).nodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE)
+                .map(Node::id)
+                .toList();
+        assertThat(activeIds)
+                .as("a reverted move has a live source")
+                .anyMatch(id -> listedIds.contains(id) && getDowntimeMillis(id) <= MAX_VIEW_LAG_MILLIS);
+        assertThat(activeIds)
+                .as("a reverted move has no other live target")
+                .noneMatch(id -> !listedIds.contains(id) && getUptimeMillis(id) > MAX_VIEW_LAG_MILLIS);
+    }
+
+    private long getDowntimeMillis(int nodeId) {
+        return nowMillis - (nodes.containsKey(nodeId) ? nodes.get(nodeId).lastTickMillis : 0);
+    }
+
+    private long getUptimeMillis(int nodeId) {
+        return getDowntimeMillis(nodeId) > 0 ? 0 : nowMillis - nodes.get(nodeId).startMillis;
     }
 
     private static Jurisdiction createMap(String name, int firstNodeId, int nodesPerRegion) {

@@ -25,14 +25,14 @@ class BorderRulesTest {
 
     @Test
     void onlyMoveChunkHasFieldsThatCanHoldContents() {
-        // The lists of an inventory hold only messages of integers, or their fields would be listed too.
+        // The messages in an inventory's lists hold only integers, or their fields would be listed too.
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
-                        "chunk.data.mutations",
-                        "inventory_reply.customers",
-                        "inventory_reply.customers.moves",
-                        "inventory_reply.customers.other_source_attempts",
-                        "inventory_reply.erasures");
+                        "chunk.data.mutations: BYTES",
+                        "inventory_reply.customers: repeated MESSAGE",
+                        "inventory_reply.customers.moves: repeated MESSAGE",
+                        "inventory_reply.customers.other_source_attempts: repeated UINT32",
+                        "inventory_reply.erasures: repeated MESSAGE");
     }
 
     @Test
@@ -65,8 +65,9 @@ class BorderRulesTest {
             boolean hasVariableLength = field.isRepeated()
                     || field.getJavaType() == FieldDescriptor.JavaType.BYTE_STRING
                     || field.getJavaType() == FieldDescriptor.JavaType.STRING;
+            String typeName = (field.isRepeated() ? "repeated " : "") + field.getType();
             return Stream.concat(
-                    hasVariableLength ? Stream.of(path) : Stream.empty(),
+                    hasVariableLength ? Stream.of(path + ": " + typeName) : Stream.empty(),
                     field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                             ? listVariableLengthFields(field.getMessageType(), path + ".")
                             : Stream.empty());

@@ -45,6 +45,9 @@ final class Device {
     /** The disk id under which an operator has attested that all former disks of this node are destroyed, or null. */
     Long retiredPlaceholderId;
 
+    /** The disk was already destroyed when an operator retired {@link #retiredPlaceholderId}. */
+    boolean isCoveredByPlaceholder;
+
     /** The shards whose store files a fault has replaced, until a start finds their store undamaged. */
     final BitSet incompleteStores = new BitSet();
 

@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.testing.history.Call;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -116,7 +117,13 @@ final class Monitor {
                 !header.getPlacement().hasIntactSequence() || allowsSequenceGaps(machine.jurisdiction),
                 Invariant.RECOVERY,
                 () -> machine + " marks changes of " + digest + " as lost without a disaster");
-        if (!digest.isCatalog() && !digestsWithoutCustomer.contains(digest)) {
+        if (digestsWithoutCustomer.contains(digest)) {
+            Residence residence = header.getPlacement().getResidence();
+            require(
+                    residence == Residence.RESIDENCE_ABSENT,
+                    Invariant.ONE_HOME,
+                    () -> shardName + " has " + residence + " for digest " + digest + ", which has no customer");
+        } else if (!digest.isCatalog()) {
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }
     }

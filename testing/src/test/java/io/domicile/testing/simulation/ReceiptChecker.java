@@ -53,7 +53,7 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
                 require(
                         receipt.getHoldersList().stream()
                                 .anyMatch(holder -> isSameDisk(holder, device)
-                                        || (device.retired && isPlaceholder(holder, device))),
+                                        || (device.isCoveredByPlaceholder && isPlaceholder(holder, device))),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
             }

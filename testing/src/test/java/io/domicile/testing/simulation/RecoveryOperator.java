@@ -118,7 +118,10 @@ final class RecoveryOperator {
                         || device.heldCustomerMask == 0
                         || (device == owner.getDevice() && cluster.nodes.contains(owner)));
         if (areAllDestroyed) {
-            owner.listDevices().forEach(device -> device.retiredPlaceholderId = holder.getDiskId());
+            for (Device device : owner.listDevices()) {
+                device.retiredPlaceholderId = holder.getDiskId();
+                device.isCoveredByPlaceholder = device.retired;
+            }
         }
         return areAllDestroyed;
     }

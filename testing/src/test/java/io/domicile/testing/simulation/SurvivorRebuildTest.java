@@ -191,8 +191,9 @@ class SurvivorRebuildTest {
                     .map(node -> script.getCounter(node, "gaps_repaired"))
                     .containsExactlyInAnyOrder(0L, 0L, 1L);
             assertThat(nodes)
-                    .flatMap(node -> node.findShard(0).getStatus().getRecovery().getCustomersWithGapsList())
-                    .containsOnly(script.customer.digest().toString());
+                    .map(node -> node.findShard(0).getStatus().getRecovery().getCustomersWithGapsList())
+                    .allSatisfy(digests -> assertThat(digests)
+                            .containsExactly(script.customer.digest().toString()));
             nodes.forEach(node -> node.crash(true));
             script.waitUntilSettled();
             Request move = script.customer
