@@ -22,3 +22,6 @@ in one run.
 A later series had one run per load. No write failed at 56%, and 1 to 12 did at each of 60, 64, 68, 72, 76 and 80%. At 84 and 88%,
 writes failed before the drain. `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` is expected to fail. It has seven loads,
 because the outcome at one load depends on the simulator's schedule.
+
+A model that tested this fix confirmed it on real processes, with one run per load: 93 of 4,500 writes timed out at 60%, and 174 of
+3,674 at 70%. Neither drain finished within its run. The inferred cause is that replication has no priority over copies on a link.
