@@ -11,3 +11,6 @@ covers a hung disk, removed nodes and replaced regions. Replicas still follow on
 exchange of maps brings the revocations back.
 
 **Tests.** `RevocationTest.aNodeThatCannotStoreTheMapRefusesARevokedUser`.
+
+**A race in the test.** Its restart once admitted the user. The inferred cause: the node had read the revocation from the catalog
+before either peer, and restarted within the second that they may lag. The test now restarts it once the peers have the map.

@@ -109,6 +109,7 @@ class RevocationTest extends ClusterFixture {
 
         waitForRefusal("eu-app@" + NODE);
         assertThat(TopologyHolder.readStoredTopology(cluster.getFile(NODE))).contains(nodes.getTopology());
+        waitUntilPeersStoreRevocation();
         nodes.stopNode(NODE);
         nodes.startNode(NODE);
         parseBody(403, nodes.sendRequest("eu-app@" + NODE, "GET", "/healthz", ""));
@@ -146,6 +147,20 @@ class RevocationTest extends ClusterFixture {
                     .as("the time at which %s is still admitted", target)
                     .isBefore(deadline);
             Thread.sleep(20);
+        }
+    }
+
+    /** Each node reads the catalog once per second, so {@link #NODE} can learn of a revocation before its peers. */
+    private void waitUntilPeersStoreRevocation() throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(Duration.ofSeconds(30));
+        for (String peer : List.of("eu-1-0", "eu-2-0")) {
+            while (!Files.readString(cluster.getFile(peer).resolve(TopologyHolder.FILE_NAME))
+                    .contains("revoked_users")) {
+                assertThat(Instant.now())
+                        .as("the time at which %s lacks the revocation", peer)
+                        .isBefore(deadline);
+                Thread.sleep(20);
+            }
         }
     }
 
