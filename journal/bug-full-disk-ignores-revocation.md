@@ -12,5 +12,5 @@ exchange of maps brings the revocations back.
 
 **Tests.** `RevocationTest.aNodeThatCannotStoreTheMapRefusesARevokedUser`.
 
-**A race in the test.** Its restart once admitted the user. The inferred cause: the node had read the revocation from the catalog
+**A race in the test.** Its restart once admitted the user. A second model reproduced the cause: the node had read the revocation from the catalog
 before either peer, and restarted within the second that they may lag. The test now restarts it once the peers have the map.

@@ -81,6 +81,7 @@ class RevocationTest extends ClusterFixture {
         revokeUser("app");
         waitForRefusal("eu-app@eu-1-0");
         waitForRefusal("eu-app@eu-2-0");
+        waitUntilPeersStoreRevocation();
         nodes.stopNode(NODE);
         Files.move(cluster.getFile(NODE), cluster.getFile("lost"));
         FutureTask<Integer> firstStatus = new FutureTask<>(() -> {
