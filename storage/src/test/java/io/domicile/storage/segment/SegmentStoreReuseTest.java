@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of cleaned segments are reused without being zeroed. All extents have one size, so their offsets repeat. */
 class SegmentStoreReuseTest {
@@ -92,6 +93,36 @@ class SegmentStoreReuseTest {
         for (int index = 1; index < CUSTOMER_COUNT; index++) {
             assertThat(readRecords(current, createDigest(index))).containsExactly(createMarkedRecord(index));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "deferred erasures complete in order", withExceptions = AssertionError.class)
+    void smallerDeferredErasureCompletesBeforeEarlierLargeOne() {
+        List<Integer> recordCounts = List.of(600, 60);
+        for (int customer = 0; customer < recordCounts.size(); customer++) {
+            for (int index = 0; index < recordCounts.get(customer); index++) {
+                StoredRecord record =
+                        createRecord("key-" + index, formatMarker(customer).repeat(20));
+                store.apply(createDigest(customer), createHeader(++sequence, 0), false, List.of(record));
+            }
+        }
+        simulation.awaitCallback(store::checkpoint);
+        store.apply(createDigest(0), createHeader(++sequence, 1), true, List.of());
+        simulation.awaitCallback(onPartlyErased -> store.purge(_ -> onPartlyErased.run(), () -> {}));
+
+        store.apply(createDigest(1), createHeader(++sequence, 1), true, List.of());
+        simulation.awaitCallback(onErased -> store.purge(
+                deferred -> {
+                    if (!deferred.contains(createDigest(1))) {
+                        onErased.run();
+                    }
+                },
+                onErased));
+
+        assertThat(disk.containsBytes(formatMarker(1).getBytes(UTF_8))).isFalse();
+        assertThat(disk.containsBytes(formatMarker(0).getBytes(UTF_8)))
+                .as("the large erasure is still running")
+                .isTrue();
     }
 
     @Test
