@@ -72,6 +72,22 @@ final class Block {
         endIndex = 0;
     }
 
+    /**
+     * Returns a checksum of the bytes that no erasure changes, which covers all earlier blocks through
+     * {@code previousChecksum}. It moves the cursor to the last fragment.
+     */
+    int computeChainChecksum(int previousChecksum) {
+        checksum.reset();
+        for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+            checksum.update(previousChecksum >>> shift);
+        }
+        rewindCursor();
+        while (nextFragment()) {
+            checksum.update(bytes, headerIndex, hasFlag(CONTENTS) ? CHECKSUM_INDEX : endIndex - headerIndex);
+        }
+        return (int) checksum.getValue() & Sectors.CHAIN_CHECKSUM_MASK;
+    }
+
     /** Moves the cursor to the next fragment, and returns false if there is none. */
     boolean nextFragment() {
         int field = endIndex + RECORD_HEADER_BYTES <= bytes.length ? fields.getChar(endIndex) : 0;

@@ -30,6 +30,7 @@ final class Committer {
     private long ownerIndexEndOffset;
     private long batchOffset;
     private long bufferOffset;
+    private int chainChecksum;
     private int firstStreamIndex;
     private boolean threadPrepared;
 
@@ -38,7 +39,8 @@ final class Committer {
             SegmentFiles files,
             List<LogStream> streams,
             WriteFrontier frontier,
-            SegmentIndexes indexes) {
+            SegmentIndexes indexes,
+            int chainChecksum) {
         this.settings = settings;
         this.files = files;
         this.streams = streams;
@@ -48,6 +50,7 @@ final class Committer {
         this.block = new Block(settings);
         this.buffer = ByteBuffer.allocate(settings.getCommitBufferBytes());
         this.bufferOffset = frontier.getDurableOffset();
+        this.chainChecksum = chainChecksum;
     }
 
     /** Sets the end of the allocated space. */
@@ -205,10 +208,11 @@ final class Committer {
         }
         int endIndex = buffer.position() + settings.blockBytes();
         block.copyToSectors(buffer, buffer.position());
-        block.clear();
         for (int index = buffer.position(); index < endIndex; index += settings.sectorBytes()) {
-            sectors.writeHeader(buffer, index, bufferOffset + index, batchOffset);
+            sectors.writeHeader(buffer, index, bufferOffset + index, batchOffset, chainChecksum);
         }
+        chainChecksum = block.computeChainChecksum(chainChecksum);
+        block.clear();
         if (!buffer.position(endIndex).hasRemaining()) {
             writeBuffer();
         }

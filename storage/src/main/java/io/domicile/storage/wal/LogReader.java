@@ -18,6 +18,7 @@ final class LogReader {
     private final List<StreamRecord> pendingRecords = new ArrayList<>();
 
     private long nextOffset;
+    private int chainChecksum;
     private boolean corrupt;
 
     LogReader(SectorReader reader, LogSettings settings, Manifest manifest, RecoveredContents contents) {
@@ -31,6 +32,11 @@ final class LogReader {
     /** Returns whether the prefix ended in a way that no torn write explains. */
     boolean hasFoundCorruption() {
         return corrupt || manifest.starts().stream().anyMatch(start -> start.offset() > nextOffset);
+    }
+
+    /** Returns the chain checksum of the prefix's last block, or 0 if it has none. */
+    int getChainChecksum() {
+        return chainChecksum;
     }
 
     /** Returns the end of the prefix. The contents of a torn batch after it are indexed too. */
@@ -64,9 +70,14 @@ final class LogReader {
     private void readBlocks() {
         Block block = new Block(settings);
         boolean inRecord = false;
-        long offset = nextOffset;
+        long startOffset = nextOffset;
+        long offset = startOffset;
+        int previousChecksum = 0;
         while (offset < reader.getEndOffset() && reader.classifyBlock(offset) == Sectors.State.CURRENT) {
             reader.readBlock(offset, block);
+            // A copy that spans a restart can have valid blocks of both runs.
+            int storedChecksum = reader.getChainChecksum(offset);
+            corrupt |= offset > startOffset && storedChecksum != 0 && storedChecksum != previousChecksum;
             while (block.nextFragment()) {
                 corrupt |= block.hasFlag(Block.FIRST) == inRecord
                         || block.getStreamIndex() >= manifest.starts().size();
@@ -80,9 +91,11 @@ final class LogReader {
             contents.addBlock(block, offset, false);
             block.rewindCursor();
             assembleRecords(block, offset);
+            previousChecksum = block.computeChainChecksum(storedChecksum);
             offset += settings.blockBytes();
             if (!inRecord) {
                 nextOffset = offset;
+                chainChecksum = previousChecksum;
                 pendingRecords.forEach(record -> record.stream.addRecord(record.bytes));
                 pendingRecords.clear();
             }

@@ -10,8 +10,8 @@ import java.util.List;
  * Damage is recorded in the manifest before its evidence is repaired, so a crash at any step cannot hide it.
  */
 final class LogRecovery {
-    /** The recovered log, whose next batch will start at {@code nextOffset}. */
-    record Result(Manifest manifest, long nextOffset) {}
+    /** The recovered log, whose next batch will start at {@code nextOffset}, after a block with {@code chainChecksum}. */
+    record Result(Manifest manifest, long nextOffset, int chainChecksum) {}
 
     /**
      * What follows the intact records.
@@ -70,7 +70,7 @@ final class LogRecovery {
             manifest = manifest.withLegacyEndOffset(nextOffset);
             manifestFiles.writeManifest(manifest);
         }
-        return new Result(manifest, nextOffset);
+        return new Result(manifest, nextOffset, reader.getChainChecksum());
     }
 
     private Tail scanTail(SectorReader reader, long tailOffset) {

@@ -25,7 +25,7 @@ public record LogSettings(
                 || Integer.bitCount(sectorBytes) != 1
                 || Integer.bitCount(blockBytes) != 1
                 || Integer.bitCount(segmentBytes) != 1
-                || blockBytes < sectorBytes
+                || blockBytes <= sectorBytes
                 || segmentBytes < blockBytes) {
             throw new IllegalArgumentException(
                     "sectorBytes " + sectorBytes + ", blockBytes " + blockBytes + " and segmentBytes " + segmentBytes

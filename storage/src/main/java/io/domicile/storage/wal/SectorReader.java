@@ -31,6 +31,10 @@ final class SectorReader {
         return sectors.classifyBlock(buffer, loadSector(offset), offset);
     }
 
+    int getChainChecksum(long blockOffset) {
+        return sectors.getChainChecksum(buffer, loadSector(blockOffset));
+    }
+
     long getBatchOffset(long offset) {
         return sectors.getBatchOffset(buffer, loadSector(offset), offset);
     }

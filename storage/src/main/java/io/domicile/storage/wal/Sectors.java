@@ -2,11 +2,15 @@ package io.domicile.storage.wal;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
  * Encodes and classifies sectors, for one thread. A sector starts with its checksum, its ordinal (from 1) in the batch
  * that wrote it, and the number that its segment had then. Formats 2 and 3 lack the segment number.
+ *
+ * <p>From format 5 on, the bits above the ordinals of each pair of sectors hold the previous block's
+ * {@linkplain Block#computeChainChecksum chain checksum}. It is 0 if it is unknown.
  *
  * <p>A torn write leaves each sector zero, stale or current, and only in the last batch. So any other sector, or a
  * current one from a batch after a gap, proves corruption.
@@ -35,6 +39,14 @@ final class Sectors {
     /** Stands for each byte of an unreadable sector. */
     static final byte UNREADABLE_BYTE = -1;
 
+    private static final int ORDINAL_BIT_COUNT = 20;
+    private static final int ORDINAL_MASK = (1 << ORDINAL_BIT_COUNT) - 1;
+
+    /** The sign bit stays zero. */
+    private static final int CHAIN_BITS_PER_SECTOR = Integer.SIZE - 1 - ORDINAL_BIT_COUNT;
+
+    static final int CHAIN_CHECKSUM_MASK = (1 << (2 * CHAIN_BITS_PER_SECTOR)) - 1;
+
     private static final int ORDINAL_INDEX = Integer.BYTES;
     private static final int SEGMENT_NUMBER_INDEX = 2 * Integer.BYTES;
 
@@ -51,8 +63,10 @@ final class Sectors {
     }
 
     /** Writes the header of the sector at {@code index} in {@code buffer}, which will be stored at {@code offset}. */
-    void writeHeader(ByteBuffer buffer, int index, long offset, long batchOffset) {
-        buffer.putInt(index + ORDINAL_INDEX, Math.toIntExact((offset - batchOffset) / sectorBytes + 1));
+    void writeHeader(ByteBuffer buffer, int index, long offset, long batchOffset, int chainChecksum) {
+        int ordinal = (int) Objects.checkIndex((offset - batchOffset) / sectorBytes, ORDINAL_MASK) + 1;
+        int chainBits = offset / sectorBytes % 2 == 0 ? chainChecksum : chainChecksum >>> CHAIN_BITS_PER_SECTOR;
+        buffer.putInt(index + ORDINAL_INDEX, ((chainBits << ORDINAL_BIT_COUNT) & Integer.MAX_VALUE) | ordinal);
         buffer.putInt(index + SEGMENT_NUMBER_INDEX, (int) (offset / settings.segmentBytes()));
         updateChecksum(buffer, index, offset);
     }
@@ -105,7 +119,14 @@ final class Sectors {
 
     /** Returns the offset at which the batch of a current or legacy sector started. */
     long getBatchOffset(ByteBuffer buffer, int index, long offset) {
-        return offset - (buffer.getInt(index + ORDINAL_INDEX) - 1L) * sectorBytes;
+        return offset - ((buffer.getInt(index + ORDINAL_INDEX) & ORDINAL_MASK) - 1L) * sectorBytes;
+    }
+
+    /** Returns the chain checksum that the current block at {@code index} has stored for its predecessor. */
+    int getChainChecksum(ByteBuffer buffer, int index) {
+        int lowBits = buffer.getInt(index + ORDINAL_INDEX) >>> ORDINAL_BIT_COUNT;
+        int highBits = buffer.getInt(index + sectorBytes + ORDINAL_INDEX) >>> ORDINAL_BIT_COUNT;
+        return (highBits << CHAIN_BITS_PER_SECTOR) | lowBits;
     }
 
     /** All bytes of a nonempty range equal {@code value} if the first one does, and each equals its successor. */

@@ -44,7 +44,7 @@ public final class SharedLog implements AutoCloseable {
             streams.add(new LogStream(index, settings.getQueueChunkBytes(), lastPosition, stream.getRecordBytes()));
         }
         frontier = new WriteFrontier(recovered.nextOffset());
-        committer = new Committer(settings, files, streams, frontier, contents.getIndexes());
+        committer = new Committer(settings, files, streams, frontier, contents.getIndexes(), recovered.chainChecksum());
         committer.setLimitOffset(manifest.endOffset());
         maintenance =
                 new LogMaintenance(disk, settings, files, manifestFiles, frontier, contents.getIndexes(), manifest);

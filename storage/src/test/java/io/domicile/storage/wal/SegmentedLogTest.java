@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,6 +82,28 @@ class SegmentedLogTest {
         truncateAll();
         reopenLog();
         assertThat(log.isDamaged()).isFalse();
+    }
+
+    /** The first segment is from before a crash that lost the last batch, and the others are from after the restart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 12})
+    void copyThatJoinsSegmentsOfTwoRunsIsReportedAsDamage(int batchCount) {
+        List<ByteString> lostHistory = commitRecords(1);
+        SimulatedDisk.Snapshot afterCrash = device.takeSnapshot();
+        lostHistory.addAll(commitFilledRecords("a", batchCount));
+        SimulatedDisk.Snapshot beforeCrash = device.takeSnapshot();
+        device.restoreSnapshot(afterCrash);
+        reopenLog();
+        commitFilledRecords("b", batchCount);
+
+        device.restoreSnapshot(
+                device.takeSnapshot().replaceFiles(path -> path.endsWith(SegmentFiles.getFileName(0)), beforeCrash));
+
+        List<ByteString> replayed = reopenLog();
+        assertThat(replayed).isNotEmpty().isEqualTo(lostHistory.subList(0, replayed.size()));
+        assertThat(log.isDamaged()).isTrue();
+        replayed.addAll(commitRecords(2));
+        assertThat(reopenLog()).isEqualTo(replayed);
     }
 
     @Test
@@ -456,6 +479,17 @@ class SegmentedLogTest {
             flushUntilIdle();
         }
         assertThat(log.getDurablePosition()).isEqualTo(log.getLastPosition());
+        return records;
+    }
+
+    /** Commits more than one segment of {@code character}, as {@code batchCount} batches of one record. */
+    private List<ByteString> commitFilledRecords(String character, int batchCount) {
+        List<ByteString> records = Collections.nCopies(
+                batchCount, ByteString.copyFromUtf8(character.repeat(SETTINGS.segmentBytes() / batchCount)));
+        for (ByteString record : records) {
+            log.append(Slice.copyOf(record));
+            flushUntilIdle();
+        }
         return records;
     }
 

@@ -3,17 +3,26 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ClockRanges;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.storage.disk.ManualScheduler;
+import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.disk.SimulatedDisk.Snapshot;
+import io.domicile.storage.wal.LogSettings;
+import io.domicile.storage.wal.SegmentedLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that lacks entries which its own log has dropped is never served. */
 class StoreBehindLogTest {
@@ -125,13 +134,23 @@ class StoreBehindLogTest {
 
     /** A copy that spans a restart can join the halves of two records, each in a segment file with valid checksums. */
     @Test
-    @ExpectedToFail("The node refuses to start, and needs an empty disk")
     void copyWithUndecodableLogRecordRecovers() {
         FaultScript.run(script -> {
             SimulatedNode node = script.getNode(EU, 0);
-            node.findShard(0).log.append(new Slice().wrap(new byte[8]));
-            script.runForMillis(100);
             node.holdDown(true);
+            Snapshot afterCrash = takeSnapshot(node);
+            // The first record's length prefix ends its field in the middle of the second record's value.
+            SimulatedDisk beforeCrash = appendPaddedRecord(afterCrash, LogSettings.SIMULATION.segmentBytes());
+            SimulatedDisk afterRestart = appendPaddedRecord(afterCrash, LogSettings.SIMULATION.segmentBytes() + 9);
+            String firstSegment = beforeCrash.listPaths().stream()
+                    .filter(path -> path.startsWith("log/segment-")
+                            && !Arrays.equals(beforeCrash.copyRawBytes(path), afterRestart.copyRawBytes(path)))
+                    .findFirst()
+                    .orElseThrow();
+            node.getDevice()
+                    .disk
+                    .restoreSnapshot(
+                            afterRestart.takeSnapshot().replaceFiles(firstSegment::equals, beforeCrash.takeSnapshot()));
             node.markUntrusted();
 
             node.release();
@@ -139,6 +158,28 @@ class StoreBehindLogTest {
             script.waitUntilSettled();
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
+    }
+
+    /** Returns a copy of {@code snapshot} whose log ends with a valid record that has an unknown field of zeros. */
+    private static SimulatedDisk appendPaddedRecord(Snapshot snapshot, int paddingBytes) {
+        ManualScheduler scheduler = new ManualScheduler();
+        SimulatedDisk disk = new SimulatedDisk(1, scheduler, SimulatedDisk.Settings.DEFAULT);
+        disk.restoreSnapshot(snapshot);
+        LogRecord record = LogRecord.newBuilder()
+                .setClocks(ClockRanges.getDefaultInstance())
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .mergeLengthDelimitedField(1_000, ByteString.copyFrom(new byte[paddingBytes]))
+                        .build())
+                .build();
+        try (SegmentedLog log = SegmentedLog.open(
+                disk.openDirectory(SimulatedNode.LOG_DIRECTORY, Runnable::run, Assertions::fail),
+                LogSettings.SIMULATION)) {
+            log.append(Slice.copyOf(record.toByteString()));
+            do {
+                log.flush();
+            } while (scheduler.runNextEvent());
+        }
+        return disk;
     }
 
     private static void writeAndCheckpoint(FaultScript script, String valuePrefix) {
