@@ -1,17 +1,20 @@
-# A delayed write overwrote the result of a resumed import
+# A delayed write overwrote the result of a repeated import
 
 **Found by** a model that tested the operator's tools.
 
-**Symptom.** An `import` was killed while the network held one of its requests. The resumed run wrote a later line for the same key and exited with 0; then the held request restored the earlier value.
+**Symptom.** An `import` was killed while the network held one of its requests. The next run wrote a later line for the same key and exited with 0; then the held request restored the earlier value.
 
-**Cause.** Nothing ordered the resumed run after the abandoned requests, which a node accepts for 30 s.
+**Cause.** Nothing ordered the next run after the abandoned requests, which a node accepts for 30 s.
 
-**Fix.** A run that resumes an unfinished checkpoint waits 35 s before its first write. Idempotency keys derived from the checkpoint were considered and not built: they depend on batch boundaries, which change when the operator corrects a line, and if the key of an earlier batch expires before that of a later one, the earlier line wins.
+**Fix.** `ConditionalPuts` gives every put a condition: first that the record is absent, and after a conflict that it has the
+version just read. `customer restore` had the same unconditional writes, and uses it too. A record that conflicts eight times
+has a concurrent writer, and is written without a condition; otherwise an import of a hot record would never end.
 
-**Test.** `ImporterTest.resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun`.
+**Earlier attempts.**
+- A resumed run waited 35 s. A model that tested this showed the same overwrite without `--checkpoint`, where nothing tells of the earlier run. The wait is removed.
+- Idempotency keys derived from the checkpoint were not built: they depend on batch boundaries, which change when the operator corrects a line, and if the key of an earlier batch expires before that of a later one, the earlier line wins.
 
-**Cost.** 35 s per resumption.
+**Test.** `ConditionalPutsIT.delayedRequestOfInterruptedRunOverwritesNothing`.
 
-**Open.** A model that tested the fix showed the same overwrite when the command is repeated without `--checkpoint`. Nothing then
-tells of the earlier run, and making every import wait was rejected. Conditional writes would fix it and were not tried.
-`ImporterTest.repetitionWithoutCheckpointFollowsDelayedWrites` is expected to fail.
+**Cost.** A batch that overwrites a record is sent twice, with a read between. If the stored values are over twice as large as
+the new ones, that read takes one request per key. New records need no further request.

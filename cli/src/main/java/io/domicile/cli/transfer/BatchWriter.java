@@ -83,7 +83,10 @@ class BatchWriter {
         boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
                 && createCustomer(client.asBlocking(), customerId, home);
         if (!batch.operations().isEmpty()) {
-            client.asBlocking().transact(customerId, batch.operations());
+            ConditionalPuts.writeRecords(
+                    (operations, options) -> client.asBlocking().transact(customerId, operations, options),
+                    batch.keys(),
+                    batch.operations());
         } else if (!created) {
             // The cheapest request that fails unless the customer resides in the client's jurisdiction.
             client.asBlocking()

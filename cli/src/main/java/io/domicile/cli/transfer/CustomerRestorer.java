@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public final class CustomerRestorer {
     private final String customerId;
     private final Consumer<List<Operation>> restoreSender;
-    private final Consumer<List<Operation>> transactionSender;
+    private final Consumer<ImportWindow.Batch> transactionSender;
     private final List<Operation> pendingPuts = new ArrayList<>();
     private long pendingBytes;
     private long recordCount;
@@ -37,12 +37,17 @@ public final class CustomerRestorer {
         this(
                 customerId,
                 puts -> router.route(customerId, client -> client.restoreCustomer(customerId, puts)),
-                puts -> Retries.sendRequest(
-                        () -> router.route(customerId, client -> client.transact(customerId, puts))));
+                batch -> ConditionalPuts.writeRecords(
+                        (operations, options) -> Retries.sendRequest(() ->
+                                router.route(customerId, client -> client.transact(customerId, operations, options))),
+                        batch.keys(),
+                        batch.operations()));
     }
 
     CustomerRestorer(
-            String customerId, Consumer<List<Operation>> restoreSender, Consumer<List<Operation>> transactionSender) {
+            String customerId,
+            Consumer<List<Operation>> restoreSender,
+            Consumer<ImportWindow.Batch> transactionSender) {
         this.customerId = customerId;
         this.restoreSender = restoreSender;
         this.transactionSender = transactionSender;
@@ -105,7 +110,7 @@ public final class CustomerRestorer {
             pendingPuts.addAll(puts);
         } else if (!puts.isEmpty()) {
             replaceRecords();
-            transactionSender.accept(puts);
+            transactionSender.accept(batch);
         }
         nextLineNumber = batch.lineNumbers().getLast() + 1;
     }

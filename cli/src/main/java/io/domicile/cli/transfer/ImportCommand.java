@@ -3,12 +3,10 @@ package io.domicile.cli.transfer;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.console.Polling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,16 +58,10 @@ public final class ImportCommand implements Callable<Integer> {
                         CONCURRENT_BATCHES, Thread.ofVirtual().factory())) {
             LineReader input = new LineReader(stream, ImportWindow.MAX_LINE_BYTES);
             TransferProgress progress = new TransferProgress(console, "imported", checkpointFile, router, input);
-            new Importer(new BatchWriter(router), executor, progress, this::waitForDelayedWrites).importLines(input);
+            new Importer(new BatchWriter(router), executor, progress).importLines(input);
             console.printResult(progress.getSummary(), progress::formatSummary);
             progress.requireNoRejection();
         }
         return ExitCode.OK;
-    }
-
-    private void waitForDelayedWrites(Duration duration) {
-        console.printProgress(
-                "waiting " + duration.toSeconds() + " s, until the nodes refuse the interrupted run's delayed writes");
-        Polling.sleep(duration);
     }
 }

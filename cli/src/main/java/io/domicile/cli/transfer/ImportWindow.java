@@ -42,10 +42,11 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     /**
      * One transaction.
      *
+     * @param keys the key of each operation
      * @param operations empty if the lines only create the customer
      * @param lineNumbers includes the lines that the operations override; the last is the highest
      */
-    record Batch(Target target, List<Operation> operations, List<Long> lineNumbers) {
+    record Batch(Target target, List<String> keys, List<Operation> operations, List<Long> lineNumbers) {
         long countBytes() {
             return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
         }
@@ -174,7 +175,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     }
 
     private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
-        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
+        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         batches.add(batch);
         long byteCount = 0;
         Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
@@ -191,11 +192,12 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 continue;
             }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
-                batch = new Batch(target, new ArrayList<>(), new ArrayList<>());
+                batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
                 batches.add(batch);
                 byteCount = 0;
             }
-            if (entry.operation() != null) {
+            if (entry.key() != null && entry.operation() != null) {
+                batch.keys().add(entry.key());
                 batch.operations().add(entry.operation());
             }
             batch.lineNumbers().addAll(lineNumbers);

@@ -5,10 +5,8 @@ import io.domicile.cli.console.Problems;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.cli.transfer.ImportWindow.Target;
 import io.domicile.client.DomicileException;
-import io.domicile.core.runtime.SteadyClock;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +31,9 @@ final class Importer {
     /** A request's timeout includes its time in the client's queue. This many bytes take 7 s at 10 Mbit/s. */
     private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
-    /** A node refuses a write that was sent longer ago. Its clock may be up to 10% slow. */
-    private static final Duration MAX_WRITE_DELAY = Duration.ofMillis(SteadyClock.MAX_ATTEMPT_DELAY_MILLIS * 7 / 6);
-
     private final BatchWriter writer;
     private final Executor executor;
     private final TransferProgress progress;
-    private final Consumer<Duration> sleeper;
     private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
     private final Deque<PendingWindow> pendingWindows = new ArrayDeque<>();
 
@@ -61,8 +54,7 @@ final class Importer {
     /** The target of a customer's latest batch, and the writes that its batches wait for. */
     private record Dependency(Target target, CompletableFuture<?> earlierWrites) {}
 
-    Importer(BatchWriter writer, Executor executor, TransferProgress progress, Consumer<Duration> sleeper) {
-        this.sleeper = sleeper;
+    Importer(BatchWriter writer, Executor executor, TransferProgress progress) {
         this.writer = writer;
         this.executor = executor;
         this.progress = progress;
@@ -75,10 +67,6 @@ final class Importer {
             progress.requireUnfinishedCheckpoint();
         }
         progress.startRun(null);
-        if (progress.isResumingInterruptedRun()) {
-            // A delayed write of the interrupted run would overwrite this run's write of a later line.
-            sleeper.accept(MAX_WRITE_DELAY);
-        }
         for (ImportWindow window = firstWindow; !window.isEmpty(); window = ImportWindow.read(input)) {
             pendingWindows.add(startWindow(window));
             if (pendingWindows.size() == MAX_PENDING_WINDOWS) {

@@ -8,7 +8,6 @@ import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.client.ClientBuilder;
 import io.domicile.client.DomicileException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +21,6 @@ final class TransferProgress {
     private final @Nullable Path checkpointFile;
     private final ProgressThrottle throttle;
     private final long resumedRecordCount;
-    private final boolean isResumingInterruptedRun;
     private final long startNanos = System.nanoTime();
     private Checkpoint checkpoint;
 
@@ -38,15 +36,8 @@ final class TransferProgress {
         this.checkpointFile = checkpointFile;
         this.throttle = new ProgressThrottle(console::printProgress);
         this.checkpoint = Checkpoint.resume(checkpointFile, router.getTopology().clusterId(), input);
-        this.isResumingInterruptedRun =
-                checkpointFile != null && Files.exists(checkpointFile) && !checkpoint.hasReachedEnd();
         resumeInJurisdiction(checkpoint.jurisdiction());
         this.resumedRecordCount = checkpoint.recordCount();
-    }
-
-    /** Returns whether an earlier run with the same checkpoint may have left requests in flight. */
-    boolean isResumingInterruptedRun() {
-        return isResumingInterruptedRun;
     }
 
     /** Fails if the checkpoint is that of a finished command, whose records this run would only report again. */

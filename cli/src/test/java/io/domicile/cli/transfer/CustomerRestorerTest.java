@@ -59,7 +59,8 @@ class CustomerRestorerTest {
 
     @Test
     void namesRemainingLinesAfterBadLineInPipe() {
-        CustomerRestorer restorer = new CustomerRestorer("eu:ada", writtenPuts::addAll, writtenPuts::addAll);
+        CustomerRestorer restorer =
+                new CustomerRestorer("eu:ada", writtenPuts::addAll, batch -> writtenPuts.addAll(batch.operations()));
 
         assertThatThrownBy(() -> restorer.restoreRecords(console, Path.of("-")))
                 .hasMessageContainingAll(
@@ -83,7 +84,7 @@ class CustomerRestorerTest {
     private long restoreFile(
             String text, Consumer<List<Operation>> restoreSender, Consumer<List<Operation>> transactionSender)
             throws IOException {
-        return new CustomerRestorer("eu:ada", restoreSender, transactionSender)
+        return new CustomerRestorer("eu:ada", restoreSender, batch -> transactionSender.accept(batch.operations()))
                 .restoreRecords(console, Files.writeString(directory.resolve("export"), text));
     }
 }

@@ -8,9 +8,6 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.transfer.ImportWindow.Batch;
-import io.domicile.client.DomicileException;
-import io.domicile.client.ErrorCode;
-import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.ByteArrayInputStream;
@@ -28,49 +25,24 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImporterTest {
     private static final String LINE = formatLine(0, "value");
-
-    private final List<Long> writeTimesMillis = new ArrayList<>();
-    private final Consumer<Batch> timeRecorder = _ -> writeTimesMillis.add(this.nowMillis);
-    private long nowMillis;
-    private boolean hasCheckpoint = true;
 
     @TempDir
     private Path directory;
 
     @Test
-    void resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun() throws IOException {
-        assertThatThrownBy(() -> runImport(LINE, _ -> {
-                    throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
-                }))
-                .hasMessageContaining(hasCheckpoint ? "to resume" : "repeat the command");
-
-        runImport(LINE, timeRecorder);
-
-        long slowClockMillis = writeTimesMillis.getFirst() * 9 / 10;
-        assertThat(slowClockMillis).isGreaterThan(SteadyClock.MAX_ATTEMPT_DELAY_MILLIS);
-    }
-
-    @Test
-    @ExpectedToFail(value = "only a checkpoint tells of an interrupted run", withExceptions = AssertionError.class)
-    void repetitionWithoutCheckpointFollowsDelayedWrites() throws IOException {
-        hasCheckpoint = false;
-        resumesOnlyOnceNodesRefuseTheWritesOfTheInterruptedRun();
-    }
-
-    @Test
     void continuesFinishedCheckpointOnlyWithAppendedLines() throws IOException {
-        runImport(LINE, timeRecorder);
+        List<Batch> batches = new ArrayList<>();
+        runImport(LINE, batches::add);
 
         for (String input : List.of(LINE, LINE + "\n")) {
-            assertThatThrownBy(() -> runImport(input, timeRecorder)).hasMessageContaining("nothing was imported");
+            assertThatThrownBy(() -> runImport(input, batches::add)).hasMessageContaining("nothing was imported");
         }
-        runImport(LINE + LINE, timeRecorder);
+        runImport(LINE + LINE, batches::add);
 
-        assertThat(writeTimesMillis).containsExactly(0L, 0L);
+        assertThat(batches).map(Batch::lineNumbers).containsExactly(List.of(1L), List.of(2L));
     }
 
     @Test
@@ -125,16 +97,15 @@ class ImporterTest {
             LineReader input = new LineReader(
                     new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
             Console console = new Console(InputStream.nullInputStream(), System.out, System.err);
-            TransferProgress progress = new TransferProgress(
-                    console, "imported", hasCheckpoint ? directory.resolve("checkpoint") : null, router, input);
+            TransferProgress progress =
+                    new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
             BatchWriter writer = new BatchWriter(router) {
                 @Override
                 void writeBatch(Batch batch) {
                     batchConsumer.accept(batch);
                 }
             };
-            new Importer(writer, Thread::startVirtualThread, progress, duration -> nowMillis += duration.toMillis())
-                    .importLines(input);
+            new Importer(writer, Thread::startVirtualThread, progress).importLines(input);
         }
     }
 

@@ -22,6 +22,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             MembershipIT.class,
             RepairIT.class,
             ImportExportIT.class,
+            ConditionalPutsIT.class,
             DocumentationIT.class);
 
     @Override

@@ -1,0 +1,117 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.domicile.cli.transfer.ConditionalPuts;
+import io.domicile.cli.transfer.ConditionalPuts.TransactionSender;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Operation;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.TransactionResult;
+import io.domicile.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reorders the requests with which {@code import} and {@code customer restore} write records. */
+class ConditionalPutsIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    private final String customerId = "us:" + UUID.randomUUID();
+    private DomicileClient client;
+
+    @BeforeEach
+    void createCustomer() {
+        client = CLUSTER.openClient("us-1");
+        client.asBlocking().createCustomer(customerId, "us-1");
+    }
+
+    @AfterEach
+    void closeClient() {
+        client.close();
+    }
+
+    /** An existing record takes three requests: a write that fails, a read and a write. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 3"})
+    void delayedRequestOfInterruptedRunOverwritesNothing(boolean recordExists, int delayedRequestNumber) {
+        if (recordExists) {
+            writeValue(this::sendTransaction, "stored", List.of("key"));
+        }
+        List<List<Operation>> requests = new ArrayList<>();
+        TransactionSender delayingSender = (operations, options) -> {
+            requests.add(operations);
+            if (requests.size() == delayedRequestNumber) {
+                throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+            }
+            return sendTransaction(operations, options);
+        };
+        assertThatThrownBy(() -> writeValue(delayingSender, "old", List.of("key")))
+                .hasMessageContaining("timed out");
+        writeValue(this::sendTransaction, "new", List.of("key"));
+
+        Throwable error = catchThrowable(() -> sendTransaction(requests.getLast(), RequestOptions.DEFAULT));
+
+        assertValue("new", List.of("key"));
+        assertThat(error).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    void overwritesRecordThatChangesBeforeEveryRequest() {
+        AtomicInteger requestCount = new AtomicInteger();
+
+        writeValue(
+                (operations, options) -> {
+                    assertThat(requestCount.incrementAndGet()).isLessThan(100);
+                    client.asBlocking().put(customerId, "hot", Contents.ofUtf8("concurrent"));
+                    return sendTransaction(operations, options);
+                },
+                "imported",
+                List.of("cold", "hot"));
+
+        assertValue("imported", List.of("cold", "hot"));
+    }
+
+    @Test
+    void overwritesValuesThatExceedOneResponse() {
+        for (String key : List.of("a", "c", "d")) {
+            client.asBlocking().put(customerId, key, Contents.copyOf(new byte[Limits.MAX_VALUE_BYTES]));
+        }
+
+        writeValue(this::sendTransaction, "small", List.of("a", "b", "c", "d"));
+
+        assertValue("small", List.of("a", "b", "c", "d"));
+    }
+
+    private TransactionResult sendTransaction(List<Operation> operations, RequestOptions options) {
+        return client.asBlocking().transact(customerId, operations, options);
+    }
+
+    private void assertValue(String expected, List<String> keys) {
+        for (String key : keys) {
+            assertThat(client.asBlocking().get(customerId, key).value()).isEqualTo(Contents.ofUtf8(expected));
+        }
+    }
+
+    private static void writeValue(TransactionSender sender, String value, List<String> keys) {
+        ConditionalPuts.writeRecords(
+                sender,
+                keys,
+                keys.stream()
+                        .map(key -> Operation.put(key, Contents.ofUtf8(value)))
+                        .toList());
+    }
+}
