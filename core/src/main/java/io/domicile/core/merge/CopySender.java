@@ -9,6 +9,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.stream.ReadAhead;
@@ -288,7 +289,15 @@ final class CopySender {
 
     /** Returns null if the requester needs all records. */
     private Export.@Nullable Base findBase(CustomerPosition position) {
-        return position.hasBase() && customers.hasDelta(Positions.getDigest(position), position.getBase())
+        Digest digest = Positions.getDigest(position);
+        // A recovery can commit discarded entries. A requester that has applied them has no earlier state of these
+        // records.
+        boolean mayHaveDiverged = partition.isRecovering()
+                || partition.isReconciling()
+                || Floors.spansRecovery(
+                        position.getBase().getVersion(),
+                        customers.getHeader(digest).getVersion());
+        return position.hasBase() && !mayHaveDiverged && customers.hasDelta(digest, position.getBase())
                 ? new Export.Base(
                         position.getBase().getSequence(), position.getBase().getVersion(), null)
                 : null;

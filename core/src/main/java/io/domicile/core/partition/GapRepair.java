@@ -29,8 +29,8 @@ final class GapRepair {
                         || previous.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED
                         || previous.getSequence() == 0);
         CustomerHeader.Builder header;
-        if (hasEarlierRecords && !first.change().getScrubbed()) {
-            long sequence = next.getSequence() - 1;
+        long sequence = first.getPreviousSequence();
+        if (hasEarlierRecords && !first.change().getScrubbed() && sequence > previous.getSequence()) {
             Placement placement = previous.getPlacement().getHome() == first.home() && Customers.isResident(previous)
                     ? previous.getPlacement()
                     : createRelease(previous, first.home(), sequence);

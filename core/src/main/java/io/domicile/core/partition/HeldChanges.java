@@ -13,7 +13,12 @@ import java.util.function.Predicate;
 
 /** The committed changes of a partition that cannot be applied yet. */
 final class HeldChanges {
-    record Held(Change change, int home, long index, long heldAtMillis) {}
+    record Held(Change change, int home, long index, long heldAtMillis) {
+        /** Returns the sequence number of the state to which the change applies. */
+        long getPreviousSequence() {
+            return change.getHeader().getSequence() - change.getSequenceOffset() - change.getLostChangeCount() - 1;
+        }
+    }
 
     /** A recovery logs a sequence number in several logs. A change that can be applied precedes its scrubbed twins. */
     private static final Comparator<Held> ORDER = Comparator.<Held>comparingLong(
@@ -70,8 +75,9 @@ final class HeldChanges {
             if (first.heldAtMillis() <= (first.change().getScrubbed() ? scrubbedBeforeMillis : beforeMillis)) {
                 visitor.accept(
                         digest,
-                        first.change().getHeader().getSequence()
-                                - (first.change().getScrubbed() ? 0 : 1));
+                        first.change().getScrubbed()
+                                ? first.change().getHeader().getSequence()
+                                : first.getPreviousSequence());
             }
         });
     }

@@ -37,6 +37,7 @@ public final class OwnedCustomer {
 
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
+    private long nextSequenceOffset;
 
     /** A lookup since {@link #readState} has found no proposal. */
     private boolean hasNoProposal;
@@ -167,13 +168,22 @@ public final class OwnedCustomer {
             long elapsedMillis = Customers.isResident(getPlacement())
                     ? clock.measureElapsedMillis(nextHeader.getClockReading(), clockReading)
                     : 0;
+            nextSequenceOffset = pending != null
+                    ? 0
+                    : getProposals().getSequenceOffsets().selectOffset(leader, header.getClockReading(), clockReading);
             nextHeader
                     .setPlacement(null)
-                    .setSequence(nextHeader.getSequence() + 1)
+                    .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
                     .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
                     .setClockReading(clockReading);
         }
         return nextHeader;
+    }
+
+    /** Returns the {@code sequence_offset} of the change with {@link #getNextHeader}. */
+    public long getNextSequenceOffset() {
+        getNextHeader();
+        return nextSequenceOffset;
     }
 
     /** Returns the time of this call on the shard's {@link SteadyClock}. */
@@ -252,7 +262,8 @@ public final class OwnedCustomer {
         return Change.newBuilder()
                 .setDigestHigh(digestHigh)
                 .setDigestLow(digestLow)
-                .setHeader(getNextHeader().toMessage());
+                .setHeader(getNextHeader().toMessage())
+                .setSequenceOffset(getNextSequenceOffset());
     }
 
     public void propose(Change.Builder change, Completion completion) {

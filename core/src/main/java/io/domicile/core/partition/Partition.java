@@ -452,7 +452,8 @@ public final class Partition {
     }
 
     private static boolean followsGap(ChangeView change, HeaderView previous) {
-        return change.getHeader().getSequence() != previous.getSequence() + change.getLostChangeCount() + 1;
+        return change.getHeader().getSequence()
+                != previous.getSequence() + change.getSequenceOffset() + change.getLostChangeCount() + 1;
     }
 
     /** Returns false if {@code change}, from the log of {@code home}, must be held. */
@@ -468,14 +469,15 @@ public final class Partition {
         }
         counters.count(Counter.ENTRIES_APPLIED);
         countWork();
-        // A recovery can commit discarded entries of the old home's log that have the sequence numbers of a lost
+        // Versions before 0.3.0 had no sequence offsets, so their discarded entries can have the numbers of a lost
         // release.
         boolean followsLostRelease = home != previous.getPlacement().getHome() && !change.isClear();
         if (followsLostRelease || previous.getPlacement().hasIntactSequence()) {
             applyAfterLoss(change, previous.toMessage());
         } else if (header.hasPlacement()) {
             customers.apply(change);
-            handlePlacementChange(change.getDigest(), previous.toMessage(), header.toMessage());
+            handlePlacementChange(
+                    change.getDigest(), previous.toMessage(), header.toMessage(), change.getSequenceOffset());
         } else {
             header.setPlacement(previous.getPlacement()).setHasUnfinishedMoves(previous.hasUnfinishedMoves());
             customers.apply(change);
@@ -497,6 +499,11 @@ public final class Partition {
     }
 
     private void handlePlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header) {
+        handlePlacementChange(digest, previous, header, 0);
+    }
+
+    private void handlePlacementChange(
+            Digest digest, CustomerHeader previous, CustomerHeader header, long sequenceOffset) {
         listener.notifyPlacementChange(digest, previous, header);
         if (header.getGeneration() > previous.getGeneration()) {
             // The destination of a first move has no older contents, and the search of a long log takes time.
@@ -505,7 +512,7 @@ public final class Partition {
             }
             listener.notifyGeneration(digest, header.getGeneration());
             // The log may hold contents of the changes that were skipped.
-            boolean skipsChanges = header.getSequence() > previous.getSequence() + 1;
+            boolean skipsChanges = header.getSequence() > previous.getSequence() + sequenceOffset + 1;
             if (skipsChanges || previous.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT) {
                 listener.requestPurge();
             }

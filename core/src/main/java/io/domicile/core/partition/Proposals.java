@@ -63,12 +63,18 @@ final class Proposals {
     /** The highest pending index for each result of {@link #hashKey}. A proposal enters it when a lookup needs it. */
     private final Long2LongOpenHashMap indexesByKeyHash = new Long2LongOpenHashMap();
 
+    private final SequenceOffsets sequenceOffsets = new SequenceOffsets();
+
     private long completedIndex;
     private int placementChangeCount;
 
     /** Creates an empty list. {@code changeReader} views the change at a log index, until its next call. */
     Proposals(LongFunction<ChangeView> changeReader) {
         this.changeReader = changeReader;
+    }
+
+    SequenceOffsets getSequenceOffsets() {
+        return sequenceOffsets;
     }
 
     int getSize() {

@@ -307,6 +307,7 @@ final class WriteExecutor {
         changeWriter.writeFixed64(Change.DIGEST_HIGH_FIELD_NUMBER, customer.getDigestHigh());
         changeWriter.writeFixed64(Change.DIGEST_LOW_FIELD_NUMBER, customer.getDigestLow());
         header.writeTo(changeWriter, Change.HEADER_FIELD_NUMBER);
+        changeWriter.writeVarint(Change.SEQUENCE_OFFSET_FIELD_NUMBER, customer.getNextSequenceOffset());
         result.writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
     }
 

@@ -30,6 +30,11 @@ public record Floors(long version, long epoch, int attempt) {
                 incarnation * ATTEMPTS_PER_INCARNATION);
     }
 
+    /** Returns whether a recovery has raised the version between the two values. */
+    public static boolean spansRecovery(long version, long laterVersion) {
+        return version / VERSIONS_PER_INCARNATION != laterVersion / VERSIONS_PER_INCARNATION;
+    }
+
     /**
      * Also adds the time to a version or an epoch that is below its floor. An incarnation is used twice if every record of
      * it was lost, and the second use then still starts above the values of the first.

@@ -21,6 +21,7 @@ public final class ChangeView {
     private long digestHigh;
     private long digestLow;
     private long lostChangeCount;
+    private long sequenceOffset;
     private int mutationsOffset;
     private int mutationsEndOffset;
     private boolean clear;
@@ -38,6 +39,7 @@ public final class ChangeView {
         digestHigh = 0;
         digestLow = 0;
         lostChangeCount = 0;
+        sequenceOffset = 0;
         clear = false;
         scrubbed = false;
         mutationsOffset = change.getEndOffset();
@@ -57,6 +59,7 @@ public final class ChangeView {
                 case (Change.MUTATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> skipMutation(fieldOffset);
                 case (Change.SCRUBBED_FIELD_NUMBER << 3) | VARINT -> scrubbed = reader.readBool();
                 case (Change.LOST_CHANGE_COUNT_FIELD_NUMBER << 3) | VARINT -> lostChangeCount = reader.readVarint();
+                case (Change.SEQUENCE_OFFSET_FIELD_NUMBER << 3) | VARINT -> sequenceOffset = reader.readVarint();
                 default -> reader.skipField(tag);
             }
         }
@@ -105,6 +108,10 @@ public final class ChangeView {
 
     public long getLostChangeCount() {
         return lostChangeCount;
+    }
+
+    public long getSequenceOffset() {
+        return sequenceOffset;
     }
 
     public boolean hasMutations() {

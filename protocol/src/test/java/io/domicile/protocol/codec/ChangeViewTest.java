@@ -97,6 +97,7 @@ class ChangeViewTest {
         assertThat(actual.isClear()).isEqualTo(expected.getClear());
         assertThat(actual.isScrubbed()).isEqualTo(expected.getScrubbed());
         assertThat(actual.getLostChangeCount()).isEqualTo(expected.getLostChangeCount());
+        assertThat(actual.getSequenceOffset()).isEqualTo(expected.getSequenceOffset());
     }
 
     /** Surrounds {@code bytes} with random ones. */
@@ -113,7 +114,8 @@ class ChangeViewTest {
                 .setDigestLow(drawNumber())
                 .setClear(random.nextBoolean())
                 .setScrubbed(random.nextBoolean())
-                .setLostChangeCount(drawNumber());
+                .setLostChangeCount(drawNumber())
+                .setSequenceOffset(drawNumber());
         change.getHeaderBuilder()
                 .setSequence(drawNumber())
                 .setVersion(drawNumber())

@@ -3,28 +3,25 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The surviving disk has discarded entries in the old home's log, and an acknowledged write in the new home's. */
 class DiscardedEntryRecoveryTest {
     @Test
-    @ExpectedToFail(value = "a change does not name the release that it follows", withExceptions = AssertionError.class)
     void listsGapBehindDiscardedRehome() {
         FaultScript.run(script -> recoverAndRequireGap(script, 1, true));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each replica applies the first of two changes with one sequence number",
-            withExceptions = InvariantViolation.class)
     void listsGapIfDiscardedWritesHaveSequenceOfSurvivingWrite() {
         FaultScript.run(script -> recoverAndRequireGap(script, 3, false));
     }
@@ -34,13 +31,56 @@ class DiscardedEntryRecoveryTest {
         FaultScript.run(script -> recoverAndRequireGap(script, 2, false));
     }
 
+    @Test
+    void servesCopiedCustomerWithoutDiscardedWritesOnEveryReplica() {
+        FaultScript.run(script -> {
+            recoverFromDeposedLeader(script, 6, false, true);
+
+            assertThat(listCustomersWithGaps(script)).isEmpty();
+            for (int home = 0; home < Topology.REGION_COUNT; home++) {
+                assertThat(script.call(EU, script.createRehome(home)).hasPlacement())
+                        .isTrue();
+                assertThat(script.read(EU, "lost")).isEqualTo("value");
+                assertThat(script.read(EU, "key")).isEqualTo("surviving");
+                assertThat(script.read(EU, "discarded")).isEmpty();
+            }
+        });
+    }
+
+    @Test
+    void restoredReplicaGetsNoDeltaDuringRecovery() {
+        FaultScript.run(script -> {
+            recoverFromDeposedLeader(script, 6, false, true);
+
+            assertThat(script.getCounter(script.getNode(EU, 2), "customers_copied"))
+                    .isPositive();
+            assertThat(script.getCounter(script.getNode(EU, 2), "deltas_received"))
+                    .isZero();
+        });
+    }
+
     private static void recoverAndRequireGap(FaultScript script, int discardedWriteCount, boolean discardsRehome) {
+        recoverFromDeposedLeader(script, discardedWriteCount, discardsRehome, false);
+
+        assertThat(listCustomersWithGaps(script))
+                .containsOnly(script.customer.digest().toString());
+    }
+
+    private static List<String> listCustomersWithGaps(FaultScript script) {
+        return script.cluster.getRecoveryOperator(EU).listReports().stream()
+                .flatMap(report -> report.status().getRecovery().getCustomersWithGapsList().stream())
+                .toList();
+    }
+
+    private static void recoverFromDeposedLeader(
+            FaultScript script, int discardedWriteCount, boolean discardsRehome, boolean copiesCustomer) {
         SimulatedNode survivor = script.getNode(EU, 0);
         SimulatedNode newHome = script.getNode(EU, 1);
         SimulatedNode successor = script.getNode(EU, 2);
         // The successor has the longer log, so it wins the election of the old home's group.
         script.cutLinks((from, to) -> from == survivor.machine && to == newHome.machine);
         script.write(EU, "key", "common");
+        SimulatedDisk.Snapshot snapshot = successor.getDevice().disk.takeSnapshot();
         script.cutLinks((from, to) -> from == survivor.machine || to == survivor.machine);
         for (int index = 0; index < discardedWriteCount; index++) {
             sendUncommitted(script, survivor, script.createPut("discarded", "value").toBuilder(), index);
@@ -68,20 +108,22 @@ class DiscardedEntryRecoveryTest {
         script.cutLinks((from, to) -> List.of(from, to).containsAll(List.of(survivor.machine, successor.machine)));
         script.waitUntil(() -> getGroup(script, survivor, 1).getLastIndex()
                 >= getGroup(script, newHome, 1).getLastIndex());
+        script.waitUntil(() -> !copiesCustomer || script.getCounter(survivor, "customers_copied") > 0);
         newHome.holdDown(true);
         successor.holdDown(true);
         Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
         script.healLinks();
-        for (SimulatedNode node : List.of(newHome, successor)) {
-            node.replaceDevice(true);
-            node.release();
+        newHome.replaceDevice(true);
+        newHome.release();
+        if (copiesCustomer) {
+            successor.getDevice().disk.restoreSnapshot(snapshot);
+            successor.markUntrusted();
+        } else {
+            successor.replaceDevice(true);
         }
+        successor.release();
 
         script.recoverJurisdiction(EU, endLoss);
-
-        assertThat(script.cluster.getRecoveryOperator(EU).listReports())
-                .flatMap(report -> report.status().getRecovery().getCustomersWithGapsList())
-                .containsOnly(script.customer.digest().toString());
     }
 
     private static void sendUncommitted(

@@ -31,7 +31,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         Digest digest = change.getDigest();
         CustomerHeader header = change.getHeader().toMessage();
         boolean clear = change.isClear();
-        checkOrder(digest, header, clear, allowsGaps.getAsBoolean() ? change.getLostChangeCount() : 0);
+        checkOrder(
+                digest,
+                header,
+                clear,
+                change.getSequenceOffset() + (allowsGaps.getAsBoolean() ? change.getLostChangeCount() : 0));
         observer.accept(digest, header);
         delegate.apply(change);
     }
@@ -303,16 +307,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
      * Only a change that replaces all records, or one to damaged records, may skip sequence numbers. None may go back,
      * and only a repair may stay at the same one.
      */
-    private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords, long lostChangeCount) {
+    private void checkOrder(Digest digest, CustomerHeader header, boolean replacesRecords, long skippedCount) {
         CustomerHeader previous = delegate.getHeader(digest);
         boolean damaged = delegate.isCustomerDamaged(digest);
         long nextSequence = previous == null ? 1 : previous.getSequence() + (damaged && replacesRecords ? 0 : 1);
         Environment.require(
                 replacesRecords || damaged
                         ? header.getSequence() >= nextSequence
-                        : header.getSequence() == nextSequence + lostChangeCount,
+                        : header.getSequence() == nextSequence + skippedCount,
                 Invariant.ONE_HOME,
                 () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
-                        + (nextSequence + lostChangeCount));
+                        + (nextSequence + skippedCount));
     }
 }

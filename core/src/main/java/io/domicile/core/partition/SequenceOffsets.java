@@ -1,0 +1,31 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.raft.Leader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects how many sequence numbers the leader of one group leaves unused before a change.
+ *
+ * <p>A recovery can commit the entries of a deposed leader that its successor had discarded, while another log or a store
+ * has later changes of the same customer. So each leader's first change of a customer skips a number that rises with its
+ * term. Every committed change then has a higher sequence number than the discarded ones, and follows none of them.
+ */
+final class SequenceOffsets {
+    /** Exceeds the number of uncommitted changes of one group. */
+    private static final long OFFSET_PER_TERM = 1 << 16;
+
+    private @Nullable Leader leader;
+
+    /** The {@link SteadyClock} reading of the first call for {@link #leader}. */
+    private long firstReading;
+
+    /** Returns the offset of a change that directly follows an applied header with {@code appliedReading}. */
+    long selectOffset(Leader currentLeader, long appliedReading, long currentReading) {
+        if (!currentLeader.equals(leader)) {
+            leader = currentLeader;
+            firstReading = currentReading;
+        }
+        boolean isFromCurrentTerm = appliedReading >= firstReading && appliedReading <= currentReading;
+        return isFromCurrentTerm ? 0 : currentLeader.getTerm() * OFFSET_PER_TERM;
+    }
+}
