@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ThrottlingProxy implements AutoCloseable {
     private static final int PACKET_BYTES = 8 << 10;
 
+    /** The short queue keeps the link busy despite the timer's latency. */
+    private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     /** An empty packet ends its stream. */
     private record Packet(byte[] bytes, long arrivalNanos) {}
 
@@ -30,7 +33,6 @@ final class ThrottlingProxy implements AutoCloseable {
 
     private final double nanosPerByte;
     private final long delayNanos;
-    private final long queueNanos;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
     private final AtomicLong forwardIdleNanos = new AtomicLong(System.nanoTime());
@@ -38,13 +40,6 @@ final class ThrottlingProxy implements AutoCloseable {
     private final AtomicLong forwardedByteCount = new AtomicLong();
 
     ThrottlingProxy(double megabitsPerSecond, Duration roundTrip) {
-        // The short queue keeps the link busy despite the timer's latency.
-        this(megabitsPerSecond, roundTrip, Duration.ofMillis(5));
-    }
-
-    /** All connections share one queue per direction, which holds {@code queueDepth} of transmission time. */
-    ThrottlingProxy(double megabitsPerSecond, Duration roundTrip, Duration queueDepth) {
-        queueNanos = queueDepth.toNanos();
         nanosPerByte = Byte.SIZE * 1_000 / megabitsPerSecond;
         delayNanos = roundTrip.toNanos() / 2;
     }
@@ -103,7 +98,7 @@ final class ThrottlingProxy implements AutoCloseable {
                 long transmissionNanos = (long) (length * nanosPerByte);
                 long sentNanos = idleNanos.updateAndGet(idle -> Math.max(idle, System.nanoTime()) + transmissionNanos);
                 packets.add(new Packet(Arrays.copyOf(buffer, length), sentNanos + delayNanos));
-                TimeUnit.NANOSECONDS.sleep(sentNanos - System.nanoTime() - queueNanos);
+                TimeUnit.NANOSECONDS.sleep(sentNanos - System.nanoTime() - QUEUE_NANOS);
             }
         } finally {
             packets.add(new Packet(new byte[0], 0));

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection whose handshake is complete. Only its event loop may use it. */
@@ -41,6 +42,7 @@ public final class Connection {
     private final Hello hello;
     private final TlsRecordWriter records;
     private final FrameWriter writer;
+    private final FrameDecoder decoder;
     private final FragmentQueue fragments;
     private final boolean keepsOrder;
     private Runnable writabilityListener = () -> {};
@@ -56,6 +58,7 @@ public final class Connection {
         this.hello = hello;
         records = new TlsRecordWriter(channel.pipeline().context(SslHandler.class));
         writer = new FrameWriter(records::writeRecord);
+        decoder = channel.pipeline().get(FrameDecoder.class);
         keepsOrder = hello.getKind() != ConnectionKind.CONNECTION_KIND_CLIENT;
         fragments = new FragmentQueue(channel, !keepsOrder, writer, this::finishFragment);
     }
@@ -79,6 +82,24 @@ public final class Connection {
     /** Writes each later fragment only while {@code guard} is true, and after the socket has taken all earlier bytes. */
     public void setFragmentGuard(BooleanSupplier guard) {
         fragments.setGuard(guard);
+    }
+
+    /**
+     * Passes the plaintext size of each later TLS record to {@code admission}. A record that it refuses, and all that
+     * follow, wait for {@link #releaseRecords}. They do not affect {@link #isWritable}, so the caller must bound them.
+     */
+    public void setRecordAdmission(IntPredicate admission) {
+        records.setAdmission(admission);
+    }
+
+    /** Sends the waiting records that are admitted now. */
+    public void releaseRecords() {
+        records.releaseRecords();
+    }
+
+    /** Returns the size of the plaintext that has arrived since the handshake, including incomplete frames. */
+    public long getReceivedBytes() {
+        return decoder.getReceivedBytes();
     }
 
     /** Queues one frame until {@link #flush}. The caller bounds the queue by checking {@link #isWritable}. */
@@ -187,7 +208,6 @@ public final class Connection {
         ConnectionListener listener = listenerFactory.apply(this);
         ListenerHandler handler = new ListenerHandler(listener);
         writabilityListener = listener::resumeWriting;
-        FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
         decoder.setAdmission(listener::admitFrame);
         decoder.setReceiver(handler::receiveFrame);
         channel.pipeline().addLast(handler);
@@ -217,6 +237,7 @@ public final class Connection {
     private void discardOutput() {
         writer.discardBuffer();
         fragments.discardFrames();
+        records.discardRecords();
     }
 
     private void finishSend() {

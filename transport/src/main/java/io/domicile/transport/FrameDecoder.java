@@ -41,6 +41,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private boolean isPaused;
     private boolean hasCompletedFrame;
     private boolean hasFailed;
+    private long receivedBytes;
 
     /** Sets the check of each frame's length, which is also asked about a frame that has partly arrived. */
     void setAdmission(IntPredicate admission) {
@@ -51,6 +52,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
     /** {@code receiver} must not throw, and must not call {@link #retryAdmission} of any decoder. */
     void setReceiver(Consumer<Slice> receiver) {
         this.receiver = receiver;
+    }
+
+    /** Returns the size of all input except the frames of the handshake. */
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        receivedBytes += ((ByteBuf) message).readableBytes();
+        super.channelRead(context, message);
     }
 
     /** Repeats the admission of the frame that was refused, and decodes the buffered input. */
@@ -106,6 +118,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
             consumeHeader(input);
             hasCompletedFrame = true;
             if (receiver == null) {
+                receivedBytes -= Frames.HEADER_BYTES + byteCount;
                 output.add(input.readRetainedSlice(byteCount));
             } else {
                 byte[] array = SHARED_ARRAY.get();

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.function.IntPredicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -24,16 +26,23 @@ final class TlsRecordWriter {
         }
     };
 
+    private record HeldRecord(ByteBuf ciphertext, int plaintextBytes) {}
+
     private final ChannelHandlerContext tlsContext;
     private final SSLEngine engine;
+    private final ArrayDeque<HeldRecord> heldRecords = new ArrayDeque<>(0);
+    private IntPredicate admission = byteCount -> true;
 
     TlsRecordWriter(ChannelHandlerContext tlsContext) {
         this.tlsContext = tlsContext;
         engine = ((SslHandler) tlsContext.handler()).engine();
     }
 
+    void setAdmission(IntPredicate admission) {
+        this.admission = admission;
+    }
+
     /** Queues the remaining bytes of {@code plaintext}. A failure goes to the pipeline's handlers. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
     void writeRecord(ByteBuffer plaintext) {
         ByteBuffer ciphertext = CIPHERTEXT.get();
         try {
@@ -43,7 +52,12 @@ final class TlsRecordWriter {
                     throw new SSLException("cannot encrypt " + plaintext.remaining() + " bytes: " + result);
                 }
                 ByteBuf record = tlsContext.alloc().directBuffer(result.bytesProduced());
-                tlsContext.write(record.writeBytes(ciphertext.flip()), tlsContext.voidPromise());
+                record.writeBytes(ciphertext.flip());
+                if (heldRecords.isEmpty() && admission.test(result.bytesConsumed())) {
+                    writeCiphertext(record);
+                } else {
+                    heldRecords.add(new HeldRecord(record, result.bytesConsumed()));
+                }
             }
         } catch (SSLException e) {
             tlsContext.fireExceptionCaught(e);
@@ -52,5 +66,27 @@ final class TlsRecordWriter {
 
     void flush() {
         tlsContext.flush();
+    }
+
+    /** Writes and flushes the held records, as far as they are admitted. */
+    void releaseRecords() {
+        if (!heldRecords.isEmpty()) {
+            while (!heldRecords.isEmpty()
+                    && admission.test(heldRecords.element().plaintextBytes())) {
+                writeCiphertext(heldRecords.remove().ciphertext());
+            }
+            flush();
+        }
+    }
+
+    void discardRecords() {
+        while (!heldRecords.isEmpty()) {
+            heldRecords.remove().ciphertext().release();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
+    private void writeCiphertext(ByteBuf record) {
+        tlsContext.write(record, tlsContext.voidPromise());
     }
 }

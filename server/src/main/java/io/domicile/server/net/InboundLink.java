@@ -1,7 +1,7 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.UInt64Value;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.LinkAcknowledgement;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -12,14 +12,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The receiving end of an {@link OutboundLink}. It sends back only the cumulative count of received frames, and repeats
- * that count while the bytes of a large frame arrive.
+ * The receiving end of an {@link OutboundLink}. It sends back only the cumulative counts of received frames and bytes.
  */
 final class InboundLink implements ConnectionListener {
     /** Acknowledging every frame would double the socket writes. */
     private static final int ACKNOWLEDGEMENT_INTERVAL_TICKS = 10;
 
-    private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
     private static final Logger LOG = LoggerFactory.getLogger(InboundLink.class);
 
@@ -28,7 +26,7 @@ final class InboundLink implements ConnectionListener {
     private final LinkCounters counters;
     private long receivedCount;
     private boolean hasProgress;
-    private long unacknowledgedBytes;
+    private long acknowledgedBytes;
     private int ticksSinceAcknowledgement;
     private boolean closed;
 
@@ -48,7 +46,6 @@ final class InboundLink implements ConnectionListener {
     @Override
     public void receiveFrame(Slice frame) throws ProtocolException {
         receivedCount++;
-        unacknowledgedBytes += frame.getLength();
         if (!receiver.test(frame)) {
             counters.malformedFrames++;
             LOG.warn(
@@ -57,14 +54,14 @@ final class InboundLink implements ConnectionListener {
                     frame.getLength());
             throw new ProtocolException("malformed frame");
         }
-        if (unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
-            sendAcknowledgement();
-        }
     }
 
     @Override
     public void finishRead() {
         hasProgress = true;
+        if (connection.getReceivedBytes() - acknowledgedBytes >= SendWindow.ACKNOWLEDGEMENT_BYTES) {
+            sendAcknowledgement();
+        }
     }
 
     @Override
@@ -85,9 +82,12 @@ final class InboundLink implements ConnectionListener {
     private void sendAcknowledgement() {
         if (connection.isWritable()) {
             hasProgress = false;
-            unacknowledgedBytes = 0;
+            acknowledgedBytes = connection.getReceivedBytes();
             ticksSinceAcknowledgement = 0;
-            connection.send(UInt64Value.of(receivedCount));
+            connection.send(LinkAcknowledgement.newBuilder()
+                    .setFrameCount(receivedCount)
+                    .setByteCount(acknowledgedBytes)
+                    .build());
             connection.flush();
         }
     }

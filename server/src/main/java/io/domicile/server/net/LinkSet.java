@@ -163,6 +163,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
         OutboundLink link = new OutboundLink(
                 kindName + " link to " + topology.getNode(nodeId).name() + " (lane " + lane + ")",
                 maxPendingBytes,
+                kind == ConnectionKind.CONNECTION_KIND_PEER,
                 listenerFactory -> dialNode(nodeId, lane, listenerFactory),
                 Clock.SYSTEM,
                 counters);

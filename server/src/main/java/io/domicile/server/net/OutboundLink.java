@@ -1,8 +1,8 @@
 package io.domicile.server.net;
 
-import com.google.protobuf.UInt64Value;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.LinkAcknowledgement;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.netty.channel.ChannelOption;
@@ -50,22 +50,26 @@ final class OutboundLink {
 
     private record SentFrame(int byteCount, long submittedNanos) {}
 
+    /** The oldest frame that one reset has discarded. */
+    private record DiscardedFrame(SentFrame frame, long resetNanos) {}
+
     private final String name;
     private final long maxPendingBytes;
+    private final boolean hasWindow;
     private final Dialer dialer;
     private final Clock clock;
     private final LinkCounters counters;
     private final ArrayDeque<QueuedFrame> queuedFrames = new ArrayDeque<>();
     private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
     private @Nullable Connection connection;
+    private @Nullable SendWindow window;
     private long acknowledgedCount;
     private long lastProgressNanos;
     private boolean isSlow;
 
-    /** The oldest frame that a reset has discarded, while its bytes may still arrive. */
-    private @Nullable SentFrame discardedFrame;
+    /** The resets whose bytes may still arrive. */
+    private final ArrayDeque<DiscardedFrame> discardedFrames = new ArrayDeque<>();
 
-    private long resetNanos;
     private long pendingBytes;
     private long nextDialNanos;
     private int backoffMillis = MIN_BACKOFF_MILLIS;
@@ -73,9 +77,12 @@ final class OutboundLink {
     private boolean reportedDown;
     private boolean closed;
 
-    OutboundLink(String name, long maxPendingBytes, Dialer dialer, Clock clock, LinkCounters counters) {
+    /** With {@code hasWindow}, a {@link SendWindow} limits the bytes in flight. */
+    OutboundLink(
+            String name, long maxPendingBytes, boolean hasWindow, Dialer dialer, Clock clock, LinkCounters counters) {
         this.name = name;
         this.maxPendingBytes = maxPendingBytes;
+        this.hasWindow = hasWindow;
         this.dialer = dialer;
         this.clock = clock;
         this.counters = counters;
@@ -121,8 +128,9 @@ final class OutboundLink {
             counters.deliveryTimeouts++;
             disconnect("no acknowledgement within " + PROGRESS_TIMEOUT_MILLIS + " ms");
         }
-        if (discardedFrame != null && getMillisSince(resetNanos) >= RESET_DRAIN_MILLIS) {
-            discardedFrame = null;
+        while (!discardedFrames.isEmpty()
+                && getMillisSince(discardedFrames.element().resetNanos()) >= RESET_DRAIN_MILLIS) {
+            discardedFrames.remove();
         }
         dropExpiredFrames();
         if (!queuedFrames.isEmpty()) {
@@ -136,7 +144,9 @@ final class OutboundLink {
 
     /** Returns the age of the oldest frame that may still be delivered, or 0. */
     long getPendingMillis() {
-        SentFrame oldest = discardedFrame != null ? discardedFrame : unacknowledgedFrames.peek();
+        SentFrame oldest = discardedFrames.isEmpty()
+                ? unacknowledgedFrames.peek()
+                : discardedFrames.element().frame();
         if (oldest != null) {
             return getMillisSince(oldest.submittedNanos());
         }
@@ -207,6 +217,10 @@ final class OutboundLink {
         opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PROGRESS_TIMEOUT_MILLIS);
         // If this process ends, the kernel discards the unsent bytes. A successor would not know that they are pending.
         opened.getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
+        if (hasWindow) {
+            window = new SendWindow(clock);
+            opened.setRecordAdmission(window::tryAdmitRecord);
+        }
         connection = opened;
         acknowledgedCount = 0;
         dropExpiredFrames();
@@ -222,8 +236,7 @@ final class OutboundLink {
         if (closing != null) {
             connection = null;
             if (!unacknowledgedFrames.isEmpty()) {
-                discardedFrame = discardedFrame != null ? discardedFrame : unacknowledgedFrames.element();
-                resetNanos = clock.getMonotonicNanos();
+                discardedFrames.add(new DiscardedFrame(unacknowledgedFrames.element(), clock.getMonotonicNanos()));
             }
             unacknowledgedFrames.clear();
             isSlow = false;
@@ -283,7 +296,12 @@ final class OutboundLink {
         @Override
         public void receiveFrame(Slice frame) {
             if (source.equals(connection)) {
-                receiveAcknowledgement(frame.parseMessage(UInt64Value.parser()).getValue());
+                LinkAcknowledgement acknowledgement = frame.parseMessage(LinkAcknowledgement.parser());
+                receiveAcknowledgement(acknowledgement.getFrameCount());
+                if (window != null) {
+                    window.acknowledgeBytes(acknowledgement.getByteCount());
+                    source.releaseRecords();
+                }
             }
         }
 

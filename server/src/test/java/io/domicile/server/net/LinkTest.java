@@ -39,7 +39,7 @@ class LinkTest implements Clock {
     private final TestNode sender = new TestNode(topology, cluster.createTls("eu-2-0"));
     private final LinkCounters counters = new LinkCounters();
     private final List<Future<Connection>> dials = new ArrayList<>();
-    private final OutboundLink link = new OutboundLink("link", 8, this::dialReceiver, this, counters);
+    private final OutboundLink link = new OutboundLink("link", 8, true, this::dialReceiver, this, counters);
     private volatile boolean isNetworkSilent;
     private long nowNanos;
 
@@ -169,6 +169,21 @@ class LinkTest implements Clock {
         assertThat(sender.callOnLoop(link::getPendingMillis)).isEqualTo(2_199);
         advanceMillis(1);
         assertThat(sender.callOnLoop(link::getPendingMillis)).isZero();
+    }
+
+    @Test
+    void forgetsDiscardedFrameWhileLaterConnectionsAreReset() throws InterruptedException {
+        for (int count = 0; count < 5; count++) {
+            sendFrame("a");
+            assertThat(receiver.takeFrame()).isEqualTo("peer 1 a");
+            sender.runOnLoop(() -> dials.getLast().getNow().close());
+            while (sender.callOnLoop(link::isConnected)) {
+                Thread.onSpinWait();
+            }
+            advanceMillis(400);
+
+            assertThat(sender.callOnLoop(link::getPendingMillis)).isEqualTo(400);
+        }
     }
 
     @Test
