@@ -261,6 +261,9 @@ public interface RecordStore extends AutoCloseable {
         purge(_ -> {}, onErased);
     }
 
+    /** Runs {@code onErased} once the customer's erasures that purges have deferred until now are complete, perhaps at once. */
+    void runAfterDeferredErasures(Digest digest, Runnable onErased);
+
     CacheCounts getCacheCounts();
 
     enum ReadAheadStatus {

@@ -97,6 +97,9 @@ public interface WriteAheadLog extends AutoCloseable {
         eraseContents(generations, _ -> {}, onErased);
     }
 
+    /** Runs {@code onErased} once the erasures of {@code owner} that were deferred until now are complete, perhaps at once. */
+    void runAfterDeferredErasures(Digest owner, Runnable onErased);
+
     /** Returns the size of the durable records that have not been truncated, or the shard's share of the space that they keep from reuse if that is larger. */
     long getSizeBytes();
 

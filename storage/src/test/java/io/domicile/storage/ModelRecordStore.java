@@ -304,6 +304,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public void runAfterDeferredErasures(Digest digest, Runnable onErased) {
+        onErased.run();
+    }
+
+    @Override
     public double getCheckpointProgress() {
         return 1;
     }

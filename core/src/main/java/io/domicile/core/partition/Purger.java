@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,8 +37,6 @@ public final class Purger {
 
         /** They wait until this purge and all earlier ones have erased their deferred customers too. */
         final List<Runnable> completionWaiters = new ArrayList<>();
-
-        final Set<Digest> deferredCustomers = new HashSet<>();
 
         /** Counts the store and the log. */
         int incompleteCount = 2;
@@ -163,26 +160,17 @@ public final class Purger {
 
     private void purgeLog(Purge purge, Set<Digest> deferredByStore) {
         counters.count(Counter.STORE_ERASURES_DEFERRED, deferredByStore.size());
-        purge.deferredCustomers.addAll(deferredByStore);
         log.eraseContents(
                 purge.raisedGenerations, deferred -> notifyWaiters(purge, deferred), () -> countCompletion(purge));
     }
 
     private void notifyWaiters(Purge purge, Set<Digest> deferredByLog) {
         counters.count(Counter.LOG_ERASURES_DEFERRED, deferredByLog.size());
-        purge.deferredCustomers.addAll(deferredByLog);
         running = false;
         for (Waiter waiter : purge.customerWaiters) {
-            if (isDeferred(waiter.digest)) {
-                purge.completionWaiters.add(waiter.onErased);
-            } else {
-                waiter.onErased.run();
-            }
+            store.runAfterDeferredErasures(
+                    waiter.digest, () -> log.runAfterDeferredErasures(waiter.digest, waiter.onErased));
         }
-    }
-
-    private boolean isDeferred(Digest digest) {
-        return incompletePurges.stream().anyMatch(purge -> purge.deferredCustomers.contains(digest));
     }
 
     private void countCompletion(Purge purge) {

@@ -45,7 +45,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -382,11 +381,7 @@ public final class SegmentStore implements RecordStore {
                 eraser,
                 () -> {},
                 () -> readAhead.runAfterBatches(() -> {
-                    List<DeferredEraser.Erasure> deferred = eraser.getDeferredErasures();
-                    onPartlyErased.accept(deferred.stream()
-                            .map(erasure -> erasure.customer.getDigest())
-                            .collect(Collectors.toSet()));
-                    deferredEraser.addPurge(deferred, headId, onErased);
+                    deferredEraser.addPurge(eraser.getDeferredErasures(), headId, onPartlyErased, onErased);
                     pipeline.startNextStep();
                 }));
     }
@@ -395,6 +390,11 @@ public final class SegmentStore implements RecordStore {
     public long getDirtyBytes() {
         pipeline.resumeIfStalled();
         return buffer.getDirtyBytes();
+    }
+
+    @Override
+    public void runAfterDeferredErasures(Digest digest, Runnable onErased) {
+        deferredEraser.runAfterErasures(digest, onErased);
     }
 
     @Override

@@ -7,13 +7,12 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.ErasureQueue;
 import io.domicile.storage.schedule.Scheduler;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -47,7 +46,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private final Scheduler scheduler;
     private final Runnable onClosed;
     private final NavigableSet<Long> rollPositions = new TreeSet<>();
-    private final Queue<ErasureRequest> deferredErasures = new ArrayDeque<>();
+    private final ErasureQueue<Erasure> deferredErasures = new ErasureQueue<>();
     private long lastPosition;
 
     /** The part of {@link LogStream#durableBytes} that has been truncated. */
@@ -185,7 +184,7 @@ public final class SegmentedLog implements WriteAheadLog {
         } else if (needsSpace && flushesUntilAllocation == 0) {
             startAllocation();
         } else if (!deferredErasures.isEmpty()) {
-            startErasureStep(deferredErasures.element());
+            startErasureStep(deferredErasures.getNextErasure(), deferredErasures::finishStep);
         } else if (shrinking && scheduler.mayStartStep(BackgroundWork.LOG_SHRINKING)) {
             startShrinkingStep();
         } else if (needsSpace) {
@@ -233,11 +232,17 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     private void startErasureStep(ErasureRequest request) {
-        submitStep(maintenance -> maintenance.continueErasure(request.erasure), isComplete -> {
-            stepYields = !isComplete;
+        startErasureStep(request.erasure, isComplete -> {
             if (isComplete) {
                 request.onCompleted.run();
             }
+        });
+    }
+
+    private void startErasureStep(Erasure target, Consumer<Boolean> onStepCompleted) {
+        submitStep(maintenance -> maintenance.continueErasure(target), isComplete -> {
+            stepYields = !isComplete;
+            onStepCompleted.accept(isComplete);
         });
     }
 
@@ -309,20 +314,19 @@ public final class SegmentedLog implements WriteAheadLog {
         erasure = new ErasureRequest(limited, lastPosition, () -> {
             Map<Digest, Integer> deferred = limited.listDeferredGenerations();
             erasure = null;
+            if (!deferred.isEmpty()) {
+                deferredErasures.addErasure(new Erasure(deferred, Integer.MAX_VALUE), deferred.keySet(), onErased);
+            }
             onPartlyErased.accept(deferred.keySet());
             if (deferred.isEmpty()) {
                 onErased.run();
-            } else {
-                deferErasure(deferred, onErased);
             }
         });
     }
 
-    private void deferErasure(Map<Digest, Integer> generations, Runnable onErased) {
-        deferredErasures.add(new ErasureRequest(new Erasure(generations, Integer.MAX_VALUE), 0, () -> {
-            deferredErasures.remove();
-            onErased.run();
-        }));
+    @Override
+    public void runAfterDeferredErasures(Digest owner, Runnable onErased) {
+        deferredErasures.runAfterErasures(owner, onErased);
     }
 
     /** The share includes checksums and padding. It also makes an idle shard truncate, so that space is reused. */

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of cleaned segments are reused without being zeroed. All extents have one size, so their offsets repeat. */
 class SegmentStoreReuseTest {
@@ -95,9 +94,9 @@ class SegmentStoreReuseTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "deferred erasures complete in order", withExceptions = AssertionError.class)
-    void smallerDeferredErasureCompletesBeforeEarlierLargeOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void smallerDeferredErasureCompletesBeforeEarlierLargeOne(boolean sharesPurge) {
         List<Integer> recordCounts = List.of(600, 60);
         for (int customer = 0; customer < recordCounts.size(); customer++) {
             for (int index = 0; index < recordCounts.get(customer); index++) {
@@ -108,16 +107,17 @@ class SegmentStoreReuseTest {
         }
         simulation.awaitCallback(store::checkpoint);
         store.apply(createDigest(0), createHeader(++sequence, 1), true, List.of());
-        simulation.awaitCallback(onPartlyErased -> store.purge(_ -> onPartlyErased.run(), () -> {}));
+        if (!sharesPurge) {
+            simulation.awaitCallback(onPartlyErased -> store.purge(_ -> onPartlyErased.run(), () -> {}));
+        }
 
         store.apply(createDigest(1), createHeader(++sequence, 1), true, List.of());
         simulation.awaitCallback(onErased -> store.purge(
                 deferred -> {
-                    if (!deferred.contains(createDigest(1))) {
-                        onErased.run();
-                    }
+                    assertThat(deferred).contains(createDigest(1));
+                    store.runAfterDeferredErasures(createDigest(1), onErased);
                 },
-                onErased));
+                () -> {}));
 
         assertThat(disk.containsBytes(formatMarker(1).getBytes(UTF_8))).isFalse();
         assertThat(disk.containsBytes(formatMarker(0).getBytes(UTF_8)))

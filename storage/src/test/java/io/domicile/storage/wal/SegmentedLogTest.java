@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,29 @@ class SegmentedLogTest {
         assertThat(log.isDamaged()).isTrue();
         replayed.addAll(commitRecords(2));
         assertThat(reopenLog()).isEqualTo(replayed);
+    }
+
+    @Test
+    void smallerDeferredErasureCompletesBeforeEarlierLargeOne() {
+        Digest large = new Digest(1, 1);
+        Digest small = new Digest(2, 2);
+        new LoggedRecord("record", large, 0, "<large>".repeat(50_000)).appendTo(log);
+        new LoggedRecord("record", small, 0, "<small>".repeat(100)).appendTo(log);
+        List<Digest> erasedOwners = new ArrayList<>();
+        Consumer<Set<Digest>> awaitBothOwners = deferred -> {
+            assertThat(deferred).containsExactly(small);
+            log.runAfterDeferredErasures(large, () -> erasedOwners.add(large));
+            log.runAfterDeferredErasures(small, () -> {
+                assertThat(device.containsBytes("<small>".getBytes(UTF_8))).isFalse();
+                erasedOwners.add(small);
+            });
+        };
+
+        log.eraseContents(
+                Map.of(large, 1), _ -> log.eraseContents(Map.of(small, 1), awaitBothOwners, () -> {}), () -> {});
+        flushUntilIdle();
+
+        assertThat(erasedOwners).containsExactly(small, large);
     }
 
     @Test

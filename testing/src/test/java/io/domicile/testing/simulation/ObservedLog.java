@@ -114,6 +114,11 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public void runAfterDeferredErasures(Digest owner, Runnable onErased) {
+        delegate.runAfterDeferredErasures(owner, onErased);
+    }
+
+    @Override
     public long getSizeBytes() {
         return delegate.getSizeBytes();
     }

@@ -234,6 +234,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public void runAfterDeferredErasures(Digest digest, Runnable onErased) {
+        delegate.runAfterDeferredErasures(digest, onErased);
+    }
+
+    @Override
     public double getCheckpointProgress() {
         return delegate.getCheckpointProgress();
     }

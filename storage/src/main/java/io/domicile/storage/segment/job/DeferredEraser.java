@@ -1,6 +1,8 @@
 package io.domicile.storage.segment.job;
 
+import io.domicile.protocol.Digest;
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.ErasureQueue;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.Segment;
@@ -10,15 +12,19 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Completes purges in their order, by erasing the large customers that they have deferred. Other jobs run between its steps. */
 public final class DeferredEraser implements Job {
     /** The extents of one customer that a durable commit has made dead. They stay in {@link Customer#deadExtents}. */
     public static final class Erasure {
-        public final Customer customer;
+        private final Customer customer;
         private final long[] extents;
 
         /** By extent. The cleaner may give a segment's slot to another one before the extent is erased. */
@@ -35,19 +41,33 @@ public final class DeferredEraser implements Job {
         }
     }
 
-    private record Purge(Queue<Erasure> erasures, long headId, Runnable onErased) {}
+    private record Purge(Set<Erasure> erasures, long headId, Runnable onErased) {}
 
     private final Storage storage;
     private final Queue<Purge> purges = new ArrayDeque<>();
+    private final ErasureQueue<Erasure> queue = new ErasureQueue<>();
 
     public DeferredEraser(Storage storage) {
         this.storage = storage;
     }
 
     /** Adds a purge that started at segment {@code headId}, and has erased all but {@code erasures}. */
-    public void addPurge(List<Erasure> erasures, long headId, Runnable onErased) {
-        purges.add(new Purge(new ArrayDeque<>(erasures), headId, onErased));
+    public void addPurge(List<Erasure> erasures, long headId, Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
+        Purge purge = new Purge(new HashSet<>(erasures), headId, onErased);
+        purges.add(purge);
+        for (Erasure erasure : erasures) {
+            queue.addErasure(erasure, Set.of(erasure.customer.getDigest()), () -> {
+                purge.erasures.remove(erasure);
+                completePurges();
+            });
+        }
+        onPartlyErased.accept(
+                erasures.stream().map(erasure -> erasure.customer.getDigest()).collect(Collectors.toSet()));
         completePurges();
+    }
+
+    public void runAfterErasures(Digest digest, Runnable onErased) {
+        queue.runAfterErasures(digest, onErased);
     }
 
     @Override
@@ -58,21 +78,17 @@ public final class DeferredEraser implements Job {
     /** A step has the full size even if it is paced, since it ends with a sync. */
     @Override
     public @Nullable Step planStep(int stepBytes) {
-        Purge purge = purges.peek();
-        if (purge == null) {
+        if (queue.isEmpty()) {
             return null;
         }
-        Erasure erasure = purge.erasures.element();
+        Erasure erasure = queue.getNextErasure();
         return () -> {
             if (erasure.nextIndex < erasure.extents.length) {
                 eraseNextExtents(erasure);
-                return () -> {};
+                return () -> queue.finishStep(false);
             }
             finishErasure(erasure);
-            return () -> {
-                purge.erasures.remove();
-                completePurges();
-            };
+            return () -> queue.finishStep(true);
         };
     }
 
