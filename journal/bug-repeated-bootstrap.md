@@ -14,9 +14,14 @@ state, so a jurisdiction that never formed can start again, and empty disks cann
 Refusing the option beside a used directory was rejected: it stops upgraded nodes that keep it, and misses a marker that is
 deployed again.
 
-**Limit.** With one jurisdiction, nothing is left that remembers the first start. If no witness answers within 2.5 s, the empty
-jurisdiction serves until one does. `repeatedBootstrapWithoutWitnessesCreatesNoPartition` shows that, and is expected to fail.
+That left a gap: if no witness answered within 2.5 s, the empty jurisdiction served until one did. Nothing local tells that start
+from a real first one, so no timeout is safe. A node now creates a partition only after all its witnesses have answered. One answer
+would not do, since that jurisdiction can have lost its volumes too. The other two nodes adopt the partition as before.
 
-**Tests.** `BootstrapTest.repeatedBootstrapOfAllRegionsCreatesNoPartition` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
+**Limit.** If every jurisdiction has lost its volumes, or there is only one, nothing is left that remembers the first start. The files
+and messages are then those of a new cluster, so no fix is possible.
 
-**Cost.** A new field in disk reports.
+**Tests.** In `BootstrapTest`: `repeatedBootstrapOfAllRegionsCreatesNoPartition`, `repeatedBootstrapWithoutWitnessesCreatesNoPartition`,
+`newJurisdictionFormsOnceItsWitnessesAnswer` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
+
+**Cost.** A new field in disk reports. A jurisdiction of a new cluster no longer serves before the others have started.

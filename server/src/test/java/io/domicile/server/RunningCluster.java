@@ -74,13 +74,19 @@ final class RunningCluster {
         List<String> nodes = Stream.of(names)
                 .flatMap(name -> Stream.of(name + "-1-0", name + "-2-0", name + "-3-0"))
                 .toList();
-        for (String node : nodes) {
-            formatDirectory(node, node);
+        // The first start of eu needs the answers of these witnesses.
+        List<String> temporaryNodes = nodes.contains("us-1-0") ? List.of() : List.of("us-1-0", "us-2-0");
+        for (String node :
+                Stream.concat(temporaryNodes.stream(), nodes.stream()).toList()) {
+            if (Files.notExists(cluster.getFile(node))) {
+                formatDirectory(node, node);
+            }
             startNode(node);
         }
         for (String node : nodes) {
             pollUntil(node.substring(0, 2) + "-app@" + node, "/readyz", response -> response.statusCode() == 200);
         }
+        temporaryNodes.forEach(this::stopNode);
     }
 
     void stopNode(String node) {

@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the partitions of a new cluster their first membership and holder set.
@@ -25,6 +27,8 @@ import java.util.stream.Collectors;
  * as a first holder. Otherwise it recovers from them, and the lost disk stays in the holder set under its own id.
  */
 public final class Bootstrap {
+    private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
+
     private final LocalShard localShard;
     private final Session session;
     private final Partitions partitions;
@@ -34,6 +38,8 @@ public final class Bootstrap {
 
     /** The partitions whose first holder on this node was another disk. */
     private final BitSet replacedPartitions = new BitSet();
+
+    private boolean hasLoggedWait;
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
@@ -104,7 +110,8 @@ public final class Bootstrap {
         if (previous != null
                 && previous.replicaId() != from.id()
                 && previous.body().getQueryId() == reply.getQueryId()
-                && (previous.body().getNewCluster() || reply.getNewCluster())) {
+                && (previous.body().getNewCluster() || reply.getNewCluster())
+                && checkWitnesses()) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
@@ -117,6 +124,18 @@ public final class Bootstrap {
                                     .build())
                             .toList());
         }
+    }
+
+    /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */
+    private boolean checkWitnesses() {
+        if (!session.isConfirmedByWitnesses() && !hasLoggedWait) {
+            hasLoggedWait = true;
+            LOG.warn(
+                    "{}: a new jurisdiction serves only once the other jurisdictions have confirmed that it never had"
+                            + " data; start their nodes, and check the border ports",
+                    localShard);
+        }
+        return session.isConfirmedByWitnesses();
     }
 
     /** Any other disk has started untrusted, which begins a new lineage. */

@@ -110,6 +110,10 @@ public final class Session {
         return confirmed;
     }
 
+    public boolean isConfirmedByWitnesses() {
+        return confirmedByWitnesses;
+    }
+
     /** Notes that every witness has answered, and found no sign of an old disk. */
     void recordWitnessConfirmation() {
         confirmedByWitnesses = true;

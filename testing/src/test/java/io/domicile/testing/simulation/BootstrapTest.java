@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -110,7 +109,6 @@ class BootstrapTest {
     }
 
     @Test
-    @ExpectedToFail("No reachable disk remembers the first start")
     void repeatedBootstrapWithoutWitnessesCreatesNoPartition() {
         FaultScript.run(script -> {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
@@ -152,6 +150,22 @@ class BootstrapTest {
 
                     script.cluster.listNodes(EU).forEach(BootstrapTest::restartOnNewDisk);
                     script.getNode(EU, 2).release();
+
+                    script.waitUntilSettled();
+                    assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
+                            .isTrue();
+                });
+    }
+
+    @Test
+    void newJurisdictionFormsOnceItsWitnessesAnswer() {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+                    script.runForMillis(10_000);
+                    assertRecovering(script, script.cluster.listNodes(EU));
+
+                    script.healLinks();
 
                     script.waitUntilSettled();
                     assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())

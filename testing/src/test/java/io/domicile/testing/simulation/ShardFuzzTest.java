@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.RandomMessages.damageBytes;
 import static io.domicile.testing.simulation.RandomMessages.fillFields;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.MalformedFrameException;
@@ -153,6 +154,17 @@ class ShardFuzzTest {
         return random.nextInt(4) == 0 ? damageBytes(frame, random) : frame;
     }
 
+    /** A new jurisdiction waits for its witnesses. */
+    private void answerDiskReport(int nodeId, int witnessId, ByteString frame) {
+        BorderMessage message = assertDoesNotThrow(() -> BorderMessage.parseFrom(frame));
+        if (message.hasDiskReport()) {
+            BorderMessage.Builder reply = BorderMessage.newBuilder().setOriginNodeId(witnessId);
+            reply.getDiskReportReplyBuilder().setSession(message.getDiskReport().getSession());
+            ByteString encoded = reply.build().toByteString();
+            events.scheduleMillis(1, () -> execute(nodeId, shard -> shard.receiveBorderFrame(witnessId, encoded)));
+        }
+    }
+
     private void startShard(int nodeId, SplittableRandom random) {
         SimulatedDisk disk =
                 new SimulatedDisk(random.nextLong(), events::scheduleNanos, SimulatedDisk.Settings.DEFAULT);
@@ -167,6 +179,7 @@ class ShardFuzzTest {
             @Override
             public void sendBorderFrame(int target, BorderLane lane, ByteString frame) {
                 assertThat(target).isGreaterThanOrEqualTo(FOREIGN_NODE_ID);
+                answerDiskReport(nodeId, target, frame);
             }
 
             @Override
