@@ -246,7 +246,8 @@ public final class Heartbeats {
                 .setUntrusted(session.isUntrusted())
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
-                .setHasCapacity(health.hasCapacity());
+                .setHasCapacity(health.hasCapacity())
+                .setLogFull(!health.hasLogCapacity());
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()

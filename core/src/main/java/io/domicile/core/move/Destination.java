@@ -52,6 +52,10 @@ final class Destination {
             acknowledge.complete(true);
             return;
         }
+        if (!customer.admitsErasure()) {
+            // The sender repeats its notice.
+            return;
+        }
         counters.count(Counter.ERASURES_WITNESSED);
         Change.Builder change = customer.createChange();
         change.getHeaderBuilder()

@@ -19,6 +19,8 @@ import java.util.function.Predicate;
  * <p>A shard reports no capacity while its log still has preallocated space. Leaders then admit no more writes, and
  * the writes that they have admitted commit in that space. Otherwise those would block the group's log, and with it the
  * first commit of every later leader, on which reads depend.
+ *
+ * <p>Erasures are admitted until the logs have only their reserve left, which votes and starts need.
  */
 final class FreeSpace implements DiskCapacity {
     private final ShardHealth health;
@@ -43,6 +45,13 @@ final class FreeSpace implements DiskCapacity {
         return health.hasCapacity();
     }
 
+    /** Returns whether the group's leader, which is this replica, may propose an erasure. */
+    boolean admitsErasure(Membership membership) {
+        return health.hasLogCapacity()
+                && (hasQuorum(membership, true, FreeSpace::canAppend)
+                        || !hasQuorum(membership, true, Peer::isReachable));
+    }
+
     void tick() {
         admittingHomes = 0;
     }
@@ -61,7 +70,13 @@ final class FreeSpace implements DiskCapacity {
     /** A full follower puts contents into its log's preallocated space only if commits need it. */
     @Override
     public boolean acceptsContents(Membership membership, Replica leader) {
-        return (health.hasCapacity() || isNeededForCommit(membership, leader)) && !health.isBacklogged();
+        return (health.hasCapacity() || isNeededForCommit(membership, leader, FreeSpace::canStore))
+                && !health.isBacklogged();
+    }
+
+    @Override
+    public boolean mayUseLogReserve(Membership membership, Replica leader) {
+        return isNeededForCommit(membership, leader, FreeSpace::canAppend);
     }
 
     @Override
@@ -69,9 +84,13 @@ final class FreeSpace implements DiskCapacity {
         return health.hasLogCapacity();
     }
 
-    private boolean isNeededForCommit(Membership membership, Replica leader) {
+    private boolean isNeededForCommit(Membership membership, Replica leader, Predicate<Peer> hasSpace) {
         return Quorums.isVoter(membership, replicas.getLocalId())
-                && !hasQuorum(membership, false, peer -> peer.getNodeId() == leader.nodeId() || canStore(peer));
+                && !hasQuorum(membership, false, peer -> peer.getNodeId() == leader.nodeId() || hasSpace.test(peer));
+    }
+
+    private static boolean canAppend(Peer peer) {
+        return peer.hasLogCapacity() && peer.isReachable();
     }
 
     private static boolean canStore(Peer peer) {

@@ -237,6 +237,11 @@ public final class OwnedCustomer {
         return partition.getFreeSpace().admitsContents(getPlacement().getHome(), group);
     }
 
+    /** Returns whether this shard and a quorum of the owning group have log space for a change without contents. */
+    public boolean admitsErasure() {
+        return partition.getFreeSpace().admitsErasure(group.getMembership());
+    }
+
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
     public boolean isSpaceExhausted() {
         return partition.getFreeSpace().isExhausted(group.getMembership());

@@ -57,6 +57,7 @@ public final class Peer {
     private long inboundBacklogMillis;
     private boolean healthy;
     private boolean hasCapacity;
+    private boolean logFull;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
     private long frameDueMillis = NOT_DUE;
@@ -148,6 +149,10 @@ public final class Peer {
         return hasCapacity;
     }
 
+    public boolean hasLogCapacity() {
+        return !logFull;
+    }
+
     /** Notes that the disk of this session has already received data for {@code replica}. */
     public void confirmHolder(RemoteReplica replica) {
         confirmedHolders.add(replica);
@@ -196,6 +201,7 @@ public final class Peer {
         lastReplyMillis = clock.getNowMillis();
         healthy = reply.getHealthy();
         hasCapacity = reply.getHasCapacity();
+        logFull = reply.getLogFull();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }
 

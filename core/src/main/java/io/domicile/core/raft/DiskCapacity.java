@@ -11,6 +11,9 @@ public interface DiskCapacity {
     /** Returns whether the log has space for one more entry with contents. */
     boolean hasLogCapacity();
 
+    /** Returns whether {@code leader} can commit a change only if this follower stores it in its log's reserve. */
+    boolean mayUseLogReserve(Membership membership, Replica leader);
+
     /** Returns whether no follower has space, so that no other leader could commit what this one cannot. */
     boolean blocksCommit(Membership membership);
 }

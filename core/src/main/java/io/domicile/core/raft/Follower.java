@@ -160,10 +160,18 @@ final class Follower {
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
                 && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity())
                 && !isBlockedByMerge();
+        // Votes and starts need the log's reserve, so it takes only the few changes that were admitted before it was
+        // reached.
+        boolean acceptsChanges = capacity.hasLogCapacity()
+                || (append.getCommitIndex() - log.getLastIndex() <= settings.backlogEntryCount()
+                        && capacity.mayUseLogReserve(state.getMembership(), from));
         while (entries.hasNext()) {
             LogEntry entry = entries.next();
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
                 if (entry.hasContents() && !(acceptsContents && capacity.hasLogCapacity())) {
+                    break;
+                }
+                if (!acceptsChanges && entry.getOwnerKey() != 0) {
                     break;
                 }
                 writeEntry(index + 1, entry);

@@ -22,7 +22,7 @@ public interface LogEntry {
     /** Returns whether a follower may refuse the entry for lack of {@link DiskCapacity}. */
     boolean hasContents();
 
-    /** Returns the well-distributed key by which {@link RaftGroup#filterEntries} finds the entry. */
+    /** Returns the well-distributed key by which {@link RaftGroup#filterEntries} finds the entry, or 0 for a control entry. */
     long getOwnerKey();
 
     int getSizeBytes();

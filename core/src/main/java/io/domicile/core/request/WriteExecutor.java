@@ -337,7 +337,7 @@ final class WriteExecutor {
     /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
         if (!customer.admitsContents()
-                && (request.hasTransaction() || !Requests.isErase(request.toMessage()))
+                && (request.hasTransaction() || !Requests.isErase(request.toMessage()) || !customer.admitsErasure())
                 && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());

@@ -344,6 +344,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean mayUseLogReserve(Membership membership, Replica leader) {
+        return true;
+    }
+
+    @Override
     public boolean hasLogCapacity() {
         return true;
     }

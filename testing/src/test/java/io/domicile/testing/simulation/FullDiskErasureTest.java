@@ -1,55 +1,106 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Erasures are admitted without any free space, and use up the log's reserve. */
+/** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
     private static final int CUSTOMER_COUNT = 100;
 
     @Test
-    @ExpectedToFail(value = "Erasures use up the space that votes need", withExceptions = KnownBugException.class)
     void readsContinueAfterManyErasures() {
         FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             eraseCustomersOnFullDisks(script);
 
-            Response response = script.call(EU, script.createGet("key"));
-            KnownBugException.throwIf(
-                    response.hasFailure(),
-                    "a read failed: " + response.getFailure().getDetail());
+            assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
 
     @Test
-    @ExpectedToFail(value = "Erasures use up the space that a start needs", withExceptions = KnownBugException.class)
     void nodeRestartsAfterManyErasures() {
         FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             eraseCustomersOnFullDisks(script);
-            SimulatedNode node = script.getNode(EU, 0);
-            node.holdDown(false);
-            node.release();
-            script.runForMillis(10_000);
 
-            KnownBugException.throwIf(
-                    script.listGroups(node).stream().noneMatch(GroupStatus::hasLeaderRegion),
-                    "the restarted node has joined no group");
+            assertRestartSucceeds(script, script.getNode(EU, 0));
         });
     }
 
+    /** The leader has space, and the logs of the followers fill at different times. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void fullFollowersRestartAfterManyErasures(int fullNodeCount) {
+        FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> fullNodes = script.cluster.listNodes(EU).subList(1, 1 + fullNodeCount);
+            eraseCustomersOnFullDisks(script, fullNodes);
+
+            fullNodes.forEach(node -> assertRestartSucceeds(script, node));
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void erasuresAreAcceptedUpToReserveAndAgainWithFreeSpace() {
+        FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            // No erasure may reach done, whose residency check supports fewer customers.
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            eraseCustomersOnFullDisks(script);
+            assertThat(script.sumCounters(EU, "moves_started")).isBetween(10L, CUSTOMER_COUNT - 1L);
+
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
+            script.runForMillis(1_000);
+
+            assertThat(script.neighbors)
+                    .allMatch(neighbor ->
+                            script.await(startErasure(script, neighbor)).hasMove());
+        });
+    }
+
+    @Test
+    void nodeRestartsAfterManyErasuresAbroad() {
+        FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            script.waitForMove(script.startMove(EU, FaultScript.US), MoveState.MOVE_STATE_DONE);
+            // No erasure may reach done, whose residency check supports fewer customers.
+            script.getNode(EU, 2).holdDown(false);
+            eraseCustomersOnFullDisks(script, script.cluster.listNodes(FaultScript.US));
+
+            assertRestartSucceeds(script, script.getNode(FaultScript.US, 0));
+        });
+    }
+
+    private static void assertRestartSucceeds(FaultScript script, SimulatedNode node) {
+        node.holdDown(false);
+        node.release();
+        script.runForMillis(10_000);
+        assertThat(script.listGroups(node)).anyMatch(GroupStatus::hasLeaderRegion);
+    }
+
+    private static CompletableFuture<Response> startErasure(FaultScript script, Customer customer) {
+        return script.startUnrecordedCall(customer.createRequest()
+                .setStartMove(StartMove.getDefaultInstance())
+                .build());
+    }
+
     private static void eraseCustomersOnFullDisks(FaultScript script) {
+        eraseCustomersOnFullDisks(script, script.cluster.listNodes(EU));
+    }
+
+    private static void eraseCustomersOnFullDisks(FaultScript script, List<SimulatedNode> fullNodes) {
         // These unsaved changes need more space than the store has reserved.
-        script.write(EU, "large", "v".repeat(200_000));
-        script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+        script.write(fullNodes.getFirst().machine.jurisdiction, "large", "v".repeat(200_000));
+        fullNodes.forEach(node -> node.getDevice().disk.setCapacityBytes(0));
         for (Customer neighbor : script.neighbors) {
-            script.startUnrecordedCall(neighbor.createRequest()
-                    .setStartMove(StartMove.getDefaultInstance())
-                    .build());
+            startErasure(script, neighbor);
             script.runForMillis(30);
         }
         script.runForMillis(5_000);
