@@ -51,6 +51,15 @@ public final class Shard {
         components.replayLog();
     }
 
+    /** Notes, before {@link #start}, that an upgrade cannot rule out a restore of the disk. */
+    public void markUnverified() {
+        LOG.warn(
+                "{}: a tool has changed or restored the files before the upgrade, so the shard votes only together with"
+                        + " both other regions until it has caught up",
+                components.localShard);
+        components.partitions.getGroups().forEach(RaftGroup::markUnverified);
+    }
+
     /** Starts the shard. It precedes every other event. */
     public void start(DiskListener listener) {
         diskListener = listener;

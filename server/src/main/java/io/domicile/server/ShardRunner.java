@@ -128,6 +128,9 @@ final class ShardRunner implements ShardInput {
                             setup.volume,
                             setup.certificates,
                             storage.computeQueue()));
+            if (directory.isUnverified()) {
+                shard.markUnverified();
+            }
         } catch (RuntimeException e) {
             closed = true;
             storage.close();

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A candidate wins with the trusted votes of a quorum. If two regions may have lost state, there is no such quorum, and
  * no log need hold every committed entry. Only an operator can accept that: with a {@link GroupRestart}, a
  * candidate wins with the votes of all participants. Its log is then the newest that exists, and it reconciles before it serves.
+ *
+ * <p>A candidate also wins with the votes of all voters, if each is trusted or unverified. Whichever of them was restored, the other
+ * two are a quorum.
  */
 final class Election {
     private static final long RESEND_MILLIS = 30;
@@ -43,6 +46,7 @@ final class Election {
     private final Set<Integer> votes = new HashSet<>();
     private final Set<Integer> trustedVotes = new HashSet<>();
     private final Set<Integer> commandedVotes = new HashSet<>();
+    private final Set<Integer> unverifiedVotes = new HashSet<>();
     private Phase phase = Phase.IDLE;
     private boolean leadershipTransfer;
 
@@ -104,6 +108,7 @@ final class Election {
                 votes.remove(voter.id());
                 trustedVotes.remove(voter.id());
                 commandedVotes.remove(voter.id());
+                unverifiedVotes.remove(voter.id());
             }
         }
     }
@@ -127,6 +132,7 @@ final class Election {
                 .setPreVote(request.getPreVote())
                 .setGranted(granted)
                 .setRecovering(state.isRecovering())
+                .setUnverified(state.isUnverified())
                 .setCommanded(node.isRecoveryCommanded());
         listener.countEvent(RaftEvent.VOTE_MESSAGE_SENT);
         transport.sendWhenDurable(from, PeerMessage.newBuilder().setVoteReply(reply));
@@ -142,7 +148,7 @@ final class Election {
                 || clock.getNowMillis() >= deadlineMillis) {
             return;
         }
-        recordVote(from.id(), reply.getRecovering(), reply.getCommanded());
+        recordVote(from.id(), reply.getRecovering(), reply.getCommanded(), reply.getUnverified());
         if (!hasWonPhase()) {
             return;
         }
@@ -174,7 +180,10 @@ final class Election {
     }
 
     private boolean hasTrustedQuorum() {
-        return Quorums.computeQuorumValue(state.getMembership(), id -> trustedVotes.contains(id) ? 1 : 0) == 1;
+        return Quorums.computeQuorumValue(state.getMembership(), id -> trustedVotes.contains(id) ? 1 : 0) == 1
+                || Quorums.listVoters(state.getMembership()).stream()
+                        .allMatch(voter -> trustedVotes.contains(voter.getReplicaId())
+                                || unverifiedVotes.contains(voter.getReplicaId()));
     }
 
     /** A candidate's own vote would break the support that it has promised. */
@@ -257,12 +266,16 @@ final class Election {
         votes.clear();
         trustedVotes.clear();
         commandedVotes.clear();
-        recordVote(identity.getReplicaId(), state.isRecovering(), node.isRecoveryCommanded());
+        unverifiedVotes.clear();
+        recordVote(identity.getReplicaId(), state.isRecovering(), node.isRecoveryCommanded(), state.isUnverified());
         sendRequests();
     }
 
-    private void recordVote(int replicaId, boolean recovering, boolean commanded) {
+    private void recordVote(int replicaId, boolean recovering, boolean commanded, boolean unverified) {
         votes.add(replicaId);
+        if (unverified) {
+            unverifiedVotes.add(replicaId);
+        }
         if (commanded) {
             commandedVotes.add(replicaId);
         }

@@ -68,6 +68,15 @@ final class PersistentState implements LogReplayer {
         return trust != Trust.TRUST_FULL;
     }
 
+    boolean isUnverified() {
+        return trust == Trust.TRUST_UNVERIFIED;
+    }
+
+    /** Returns the trust that remains if this replica has forgotten votes and entries. */
+    Trust getTrustAfterRollback() {
+        return trust == Trust.TRUST_EMPTY ? trust : Trust.TRUST_OLD;
+    }
+
     boolean isElectable() {
         return trust != Trust.TRUST_EMPTY || log.getLastIndex() > 0;
     }
@@ -176,7 +185,7 @@ final class PersistentState implements LogReplayer {
         successor.replayHardState(HardState.newBuilder()
                 .setTerm(term)
                 .setVotedReplicaId(votedReplicaId)
-                .setTrust(isRecovering() ? trust : Trust.TRUST_OLD)
+                .setTrust(getTrustAfterRollback())
                 .build());
         successor.replayBase(describeBase(baseIndex).toBuilder().setReset(true).build());
         for (long index = baseIndex + 1; index <= log.getLastIndex(); index++) {

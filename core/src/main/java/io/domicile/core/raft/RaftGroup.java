@@ -311,10 +311,20 @@ public final class RaftGroup implements EntryReader {
         recovery.reset();
     }
 
+    /**
+     * Makes this replica's vote count only together with those of all voters, until it has a leader's whole log. It precedes
+     * every message and tick, and requires that no leader from before the possible loss still runs.
+     */
+    public void markUnverified() {
+        if (!isRecovering()) {
+            state.setTrust(Trust.TRUST_UNVERIFIED);
+        }
+    }
+
     /** Stops voting until this replica has recovered with both peers. */
     public void distrust() {
         stepDown();
-        state.setTrust(isRecovering() ? state.getTrust() : Trust.TRUST_OLD);
+        state.setTrust(state.getTrustAfterRollback());
         recovery.reset();
     }
 

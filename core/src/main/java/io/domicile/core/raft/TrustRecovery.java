@@ -21,6 +21,8 @@ import java.util.Set;
  * leader's end. That log holds every entry that was committed with this replica's help.
  *
  * <p>That argument fails if a voter of another region has forgotten too. Its answer counts only on an operator's command.
+ *
+ * <p>An unverified replica needs no terms. Every running leader was elected without it, or by all voters.
  */
 final class TrustRecovery {
     private static final long QUERY_INTERVAL_MILLIS = 100;
@@ -88,7 +90,7 @@ final class TrustRecovery {
     }
 
     void tick() {
-        if (state.isRecovering() && !termsKnown && clock.getNowMillis() >= nextQueryMillis) {
+        if (state.isRecovering() && !areTermsBounded() && clock.getNowMillis() >= nextQueryMillis) {
             nextQueryMillis = clock.getNowMillis() + QUERY_INTERVAL_MILLIS;
             Set<Replica> targets = new LinkedHashSet<>(members.listRemoteReplicas());
             targets.addAll(members.listOtherVoters(membership));
@@ -129,14 +131,14 @@ final class TrustRecovery {
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
     boolean mayAppend(Replica leader, AppendOrBuilder append) {
-        if (termsKnown && awaitsMerge()) {
+        if (areTermsBounded() && awaitsMerge()) {
             stateMachine.requestMerge(leader);
         }
-        if (state.isRecovering() && termsKnown && targetTerm != append.getTerm()) {
+        if (state.isRecovering() && areTermsBounded() && targetTerm != append.getTerm()) {
             targetTerm = append.getTerm();
             targetIndex = append.getLastIndex();
         }
-        return !state.isRecovering() || termsKnown;
+        return !state.isRecovering() || areTermsBounded();
     }
 
     void observeMatch(long matchIndex) {
@@ -151,6 +153,10 @@ final class TrustRecovery {
         state.setTrust(Trust.TRUST_FULL);
         missingIndex = 0;
         listener.countEvent(RaftEvent.TRUST_RECOVERED);
+    }
+
+    private boolean areTermsBounded() {
+        return termsKnown || state.isUnverified();
     }
 
     /**

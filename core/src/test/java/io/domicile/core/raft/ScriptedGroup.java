@@ -44,6 +44,7 @@ import java.util.stream.Stream;
  * cut ID ID...                cuts the links from the first ID to the others; heal restores all links
  * crash ID...                 stops the process, which loses its unsynced records
  * start ID...                 replays the log; start-untrusted: as after a loss of state
+ * start-unverified ID...      replays the log, as at an upgrade that cannot rule out a restore
  * snapshot-disk ID...         notes the synced records; restore-disk goes back to them, or to an empty disk
  * stall-disk ID...            never syncs again
  * fill-disk ID...             refuses contents until free-disk
@@ -99,6 +100,11 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "heal" -> network.restoreLinks();
             case "start" -> numbers.forEach(id -> startReplica(id, false));
             case "start-untrusted" -> numbers.forEach(id -> startReplica(id, true));
+            case "start-unverified" ->
+                numbers.forEach(id -> {
+                    startReplica(id, false);
+                    getReplica(id).getGroup().markUnverified();
+                });
             case "add-replica" -> addReplica(numbers.get(0), numbers.get(1));
             case "expect" ->
                 selectReplicas(numbers)

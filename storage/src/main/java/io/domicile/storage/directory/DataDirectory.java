@@ -118,6 +118,7 @@ public final class DataDirectory implements AutoCloseable {
     private final DiskLabel label;
     private final TrustMarker marker;
     private volatile boolean untrusted;
+    private volatile boolean unverified;
     private boolean renewalFailed;
 
     private DataDirectory(DirectoryLock lock, DiskLabel label, TrustMarker marker, boolean untrusted) {
@@ -171,8 +172,13 @@ public final class DataDirectory implements AutoCloseable {
                 if (untrusted) {
                     marker.removeMarker();
                 }
+                boolean unverified = !untrusted && marker.isInconclusive();
+                if (unverified) {
+                    marker.keepInconclusive();
+                }
                 createLayout(lock.directory, label);
                 DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
+                directory.unverified = unverified;
                 directory.renewTrustMarker();
                 return directory;
             } catch (IOException | RuntimeException e) {
@@ -232,9 +238,18 @@ public final class DataDirectory implements AutoCloseable {
         return untrusted;
     }
 
+    /**
+     * Returns whether release 0.1.0 left the directory, and a tool has either restored it or changed its metadata. It stays true
+     * until {@link #markTrusted}.
+     */
+    public boolean isUnverified() {
+        return unverified;
+    }
+
     /** Trusts the directory from now on. Call it once every shard has durably recorded that it must recover. */
     public synchronized void markTrusted() {
         untrusted = false;
+        unverified = false;
         renewTrustMarker();
     }
 
@@ -244,7 +259,7 @@ public final class DataDirectory implements AutoCloseable {
      * tries again.
      */
     public synchronized void renewTrustMarker() {
-        if (untrusted || !lock.channel.isOpen()) {
+        if (untrusted || unverified || !lock.channel.isOpen()) {
             return;
         }
         try {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class TrustMarker {
     private static final String ROOT_PREFIX = "trust-";
     private static final String RECORD_PREFIX = "inode-";
+    private static final String GENERATION_PREFIX = "generation";
     private static final String ANCHOR_NAME = "anchor";
 
     private final Path directory;
@@ -55,6 +56,16 @@ final class TrustMarker {
     boolean isValid() throws IOException {
         // Beside a current marker, a legacy marker is either an interrupted upgrade or a restored backup.
         return legacyMarker.isPresent() ? legacyMarker.isValid() : findValidRecord() != null;
+    }
+
+    /** Returns whether a valid marker cannot rule out a restore. */
+    boolean isInconclusive() throws IOException {
+        return legacyMarker.isPresent() && legacyMarker.hasExternalChanges();
+    }
+
+    /** Keeps {@link #isInconclusive} true until the next renewal, although writes replace the times that it compares. */
+    void keepInconclusive() throws IOException {
+        legacyMarker.recordExternalChanges();
     }
 
     /**
@@ -160,8 +171,11 @@ final class TrustMarker {
         String byChangeTime =
                 prefix + ((FileTime) Files.getAttribute(anchor, "unix:ctime")).to(TimeUnit.NANOSECONDS) + "-";
         try {
-            return List.of(prefix + "generation" + FileDisk.readInodeGeneration(anchor) + "-", byChangeTime);
+            return List.of(prefix + GENERATION_PREFIX + FileDisk.readInodeGeneration(anchor) + "-", byChangeTime);
         } catch (IOException e) {
+            if (requireNonNull(anchor.getParent()).getFileName().toString().startsWith(prefix + GENERATION_PREFIX)) {
+                throw new IOException("cannot read the inode generation of " + anchor + ": " + e.getMessage(), e);
+            }
             // A local cluster may run on a file system that has no generations either.
             return List.of(byChangeTime);
         }

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -98,6 +99,22 @@ class SystemCallFailureTest {
     }
 
     @Test
+    void failedReadOfInodeGenerationStopsTheOpenAndKeepsTrust() throws Exception {
+        // Equal times are how the JDK reports a file system without birth times.
+        Path anchor = findAnchor();
+        Files.setLastModifiedTime(anchor, (FileTime) Files.getAttribute(anchor, "creationTime"));
+        Path record = anchor.getParent();
+        Files.move(record, record.resolveSibling("inode-" + Files.getAttribute(anchor, "unix:ino") + "-generation0-0"));
+
+        String output = runChild("anchor", "ioctl", "error=EIO");
+
+        // The skipped call leaves the generation 0.
+        assertThat(runChild("anchor", "ioctl", "retval=0")).endsWith(SUCCESS_OUTPUT);
+        assertThat(findAnchor().toString()).contains("-generation0-");
+        assertThat(output).contains("inode generation", "Input/output error");
+    }
+
+    @Test
     void unsupportedBlockSizeIsRefusedBeforeAnyWrite() throws Exception {
         ByteBuffer statistics =
                 ByteBuffer.allocate(BLOCK_SIZE_OFFSET + Long.BYTES).order(ByteOrder.nativeOrder());
@@ -140,6 +157,13 @@ class SystemCallFailureTest {
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         process.waitFor();
         return output;
+    }
+
+    private Path findAnchor() throws IOException {
+        return listPaths().stream()
+                .filter(path -> path.endsWith("anchor"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<Path> listPaths() throws IOException {

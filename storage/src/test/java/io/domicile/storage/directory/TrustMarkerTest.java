@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -147,16 +146,32 @@ class TrustMarkerTest {
         assertThat(isUntrusted()).isTrue();
     }
 
-    @Test
-    @ExpectedToFail("A restore over the same files leaves the same inodes and times as chmod -R")
-    void restoreOverSameFilesBeforeUpgradeIsUntrusted() throws Exception {
+    /** The second restore skips unchanged files, as rsync does. Only the peers' logs tell either from {@code chmod}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"cp -a backup/. data", "cp -a backup/shard-0/log/segment-1 data/shard-0/log"})
+    void restoreOverSameFilesBeforeUpgradeIsUnverified(String restoreCommand) throws Exception {
         writeLegacyMarker();
         runShell("echo entry > data/shard-0/log/segment-1 && cp -a data backup");
         runShell("echo later entry >> data/shard-0/log/segment-1");
+        runShell(restoreCommand);
 
-        runShell("cp -a backup/. data");
+        // The first start ends before the shards have stored the result.
+        DataDirectory.open(path, STAMP, false).close();
+        runShell("echo entry >> data/shard-0/log/segment-1");
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUnverified()).isTrue();
+            directory.markTrusted();
+        }
+        assertFullyTrusted();
+    }
 
-        assertThat(isUntrusted()).isTrue();
+    @Test
+    void unchangedDirectoryNeedsNoVerificationAtUpgrade() throws Exception {
+        writeLegacyMarker();
+        runShell("echo entry > data/shard-0/log/segment-1");
+        runShell("cd data/shard-0/log && mv segment-1 segment-3 && echo entry > segment-2");
+
+        assertFullyTrusted();
     }
 
     /** An inode of 128 bytes has no birth time, and its other times have a resolution of 1 s. */
@@ -192,6 +207,13 @@ class TrustMarkerTest {
                 path.resolve("trusted"),
                 "anchor=anchor-1\ninode=%s\nchange_time=%s\n"
                         .formatted(Files.getAttribute(anchor, "unix:ino"), Files.getAttribute(anchor, "unix:ctime")));
+    }
+
+    private void assertFullyTrusted() {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUntrusted()).as("untrusted").isFalse();
+            assertThat(directory.isUnverified()).as("unverified").isFalse();
+        }
     }
 
     private boolean isUntrusted() {

@@ -52,6 +52,7 @@ final class SimulatedNode implements DiskListener {
     private SimulatedAgent agent;
     private Device device;
     private boolean untrusted;
+    private boolean unverified;
     private int holdCount;
     private int startCount;
     private int startingShardCount;
@@ -193,6 +194,11 @@ final class SimulatedNode implements DiskListener {
         untrusted = true;
     }
 
+    /** Makes the next start an upgrade that cannot tell whether the disk was restored. All nodes must be down. */
+    void markUnverified() {
+        unverified = true;
+    }
+
     /** Installs an empty disk. The node must be down. */
     void replaceDevice(boolean retiresOldDevice) {
         if (retiresOldDevice) {
@@ -222,6 +228,7 @@ final class SimulatedNode implements DiskListener {
     public void handleDurableStart() {
         hasUndetectedRollback &= !untrusted;
         untrusted &= --startingShardCount > 0;
+        unverified &= startingShardCount > 0;
     }
 
     @Override
@@ -296,6 +303,9 @@ final class SimulatedNode implements DiskListener {
             agent = new SimulatedAgent(cluster, this, random.split());
         }
         startingShardCount = shards.size();
+        if (unverified) {
+            shards.forEach(each -> each.shard.markUnverified());
+        }
         List.copyOf(shards).forEach(shard -> shard.start(this));
     }
 
