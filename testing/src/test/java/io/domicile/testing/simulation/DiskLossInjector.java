@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +57,7 @@ final class DiskLossInjector {
     private final SimulatedNode[] unrecoveredNodes = new SimulatedNode[Scenario.JURISDICTIONS.size()];
 
     private final boolean[] formedJurisdictions = new boolean[Scenario.JURISDICTIONS.size()];
+    private final boolean[] isDamagedInAllRegions = new boolean[Scenario.JURISDICTIONS.size()];
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
 
     DiskLossInjector(
@@ -90,16 +92,37 @@ final class DiskLossInjector {
         if (!mayLoseState(node)) {
             return;
         }
+        unrecoveredNodes[node.machine.jurisdiction] = node;
+        scheduleRecordCorruption(node, cluster.monitor.customers, durationMillis);
+    }
+
+    /** Damages each customer in one random region of the jurisdiction of {@code node}, which then gets no further loss. */
+    void corruptRecordsInAllRegions(SimulatedNode node, int durationMillis) {
+        int jurisdiction = node.machine.jurisdiction;
+        if (unrecoveredNodes[jurisdiction] != null) {
+            return;
+        }
+        unrecoveredNodes[jurisdiction] = node;
+        isDamagedInAllRegions[jurisdiction] = true;
+        Map<Integer, List<Customer>> customersByRegion = cluster.monitor.customers.stream()
+                .collect(Collectors.groupingBy(_ -> random.nextInt(Topology.REGION_COUNT)));
+        for (SimulatedNode each : cluster.listNodes(jurisdiction)) {
+            if (customersByRegion.containsKey(each.machine.region)) {
+                scheduleRecordCorruption(each, customersByRegion.get(each.machine.region), durationMillis);
+            }
+        }
+    }
+
+    private void scheduleRecordCorruption(SimulatedNode node, List<Customer> customers, int durationMillis) {
         int jurisdiction = node.machine.jurisdiction;
         Device device = node.getDevice();
-        unrecoveredNodes[jurisdiction] = node;
         device.corrupted = true;
         boolean[] healed = {false};
         active.addFault(jurisdiction, "record corruption of " + device, durationMillis, () -> healed[0] = true);
         for (int delayMillis = 0; delayMillis < durationMillis; delayMillis += CORRUPTION_INTERVAL_MILLIS) {
             events.scheduleMillis(delayMillis, () -> {
                 if (!healed[0]) {
-                    device.corruptRecords(Draws.drawElement(random, cluster.monitor.customers));
+                    device.corruptRecords(Draws.drawElement(random, customers));
                 }
             });
         }
@@ -388,7 +411,10 @@ final class DiskLossInjector {
 
     private boolean mayLoseState(SimulatedNode node) {
         SimulatedNode unrecoveredNode = unrecoveredNodes[node.machine.jurisdiction];
-        return (unrecoveredNode == null || unrecoveredNode == node) && cluster.nodes.contains(node) && !node.isLeaving;
+        return (unrecoveredNode == null || unrecoveredNode == node)
+                && !isDamagedInAllRegions[node.machine.jurisdiction]
+                && cluster.nodes.contains(node)
+                && !node.isLeaving;
     }
 
     /** A new jurisdiction needs each of its first nodes once, so none may be destroyed before that. */

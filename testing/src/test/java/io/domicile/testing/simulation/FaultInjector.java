@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Move;
 import java.util.HashSet;
 import java.util.List;
@@ -110,6 +111,23 @@ final class FaultInjector implements PlacementTracker.MoveListener {
         }
     }
 
+    /** Damages each resident in two regions, and restarts some of those nodes. The replicas must be equal. */
+    void corruptTwoReplicas() {
+        for (Customer customer : cluster.monitor.customers) {
+            int intactRegion = random.nextInt(Topology.REGION_COUNT);
+            for (SimulatedNode node :
+                    cluster.listNodes(cluster.monitor.getTracker(customer).getOwner())) {
+                if (node.machine.region != intactRegion) {
+                    node.getDevice().corrupted = true;
+                    node.getDevice().corruptRecords(customer);
+                    if (drawChance(random, 0.3)) {
+                        node.crash(random.nextBoolean());
+                    }
+                }
+            }
+        }
+    }
+
     @Override
     public void observeMove(TrackedMove move, Move record, Machine machine) {
         if (drawChance(random, moveTriggerProbability)) {
@@ -193,6 +211,7 @@ final class FaultInjector implements PlacementTracker.MoveListener {
             case TRANSIENT_READ_ERRORS -> failReads(node, millis);
             case DISK_CORRUPTION, READ_ERRORS -> diskLosses.corruptDisk(node, millis, kind == FaultKind.READ_ERRORS);
             case RECORD_CORRUPTION -> diskLosses.corruptRecords(node, millis);
+            case MULTI_NODE_RECORD_CORRUPTION -> diskLosses.corruptRecordsInAllRegions(node, millis);
             case TWO_DAMAGED_DISKS -> diskLosses.corruptTwoFooters(node, millis);
             case DISK_REPLACEMENT -> diskLosses.replaceDisk(node, millis);
             case FLAGGED_RESTORE, UNFLAGGED_RESTORE ->

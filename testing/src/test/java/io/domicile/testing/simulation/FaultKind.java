@@ -45,6 +45,8 @@ enum FaultKind {
     DISK_CORRUPTION,
     /** Bits flip in the stored records of a running node. */
     RECORD_CORRUPTION,
+    /** The same on all nodes of a jurisdiction, where each customer is damaged in one region. */
+    MULTI_NODE_RECORD_CORRUPTION,
     /** Sectors cannot be read until they are overwritten. */
     READ_ERRORS,
     /** Two nodes of a jurisdiction each get corrupt bytes or an unreadable sector in a store footer. */

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.DiskReport;
 import io.domicile.protocol.wire.PeerFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -75,8 +76,8 @@ final class LaterStateObservers implements SimulatedShard.FrameListener {
             if (sender.node == node
                     && message.hasDiskReport()
                     && isComparable
-                    && !message.getDiskReport().getEmpty()
-                    && node.hasJoinedCluster()) {
+                    && node.hasJoinedCluster()
+                    && describesState(sender, message.getDiskReport())) {
                 observePosition(
                         sender, message.getDiskReport().getDurablePosition(), receiver, WITNESS_STORAGE_TICK_COUNT);
             }
@@ -88,6 +89,11 @@ final class LaterStateObservers implements SimulatedShard.FrameListener {
         } else if (sender.node == node && isInSession(peerFrame, lastHeartbeats.get(receiver))) {
             observePosition(sender, peerFrame.getDurablePosition(), receiver, PEER_STORAGE_TICK_COUNT);
         }
+    }
+
+    /** Only a report from before the shard's first entry may be empty, so any later one counts despite that flag. */
+    private static boolean describesState(SimulatedShard sender, DiskReport report) {
+        return !report.getEmpty() || report.getDurablePosition() >= sender.firstEntryPosition;
     }
 
     private static boolean isInSession(PeerFrame frame, PeerFrame reverseFrame) {

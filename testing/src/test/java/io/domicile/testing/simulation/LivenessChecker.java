@@ -88,6 +88,11 @@ final class LivenessChecker {
         }
         awaitExpectations();
         expectFromEveryClient(true);
+        awaitReads();
+    }
+
+    /** Every client of a resident's jurisdiction can read all its records. */
+    void awaitReads() {
         expectFromEveryClient(false);
     }
 

@@ -73,8 +73,4 @@ record MembershipPlan(
     boolean runsAgents() {
         return agentTickMillis > 0;
     }
-
-    boolean destroysNodes() {
-        return actions.contains(Action.DESTROY_NODE) || actions.contains(Action.REPLACE_REGION);
-    }
 }

@@ -36,6 +36,7 @@ final class Monitor {
     final ResidencyChecker residency;
     final LeaderChecker leaders = new LeaderChecker();
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
+    final GapChecker gaps = new GapChecker();
     private final Environment environment;
     final List<Customer> customers;
     private final ReceiptChecker receipts;
@@ -112,6 +113,11 @@ final class Monitor {
         }
     }
 
+    void observeLoggedChange(Machine machine, LoggedChange change) {
+        recoveredHistory.observeLoggedChange(machine, change);
+        gaps.observeLoggedChange(machine.jurisdiction, change);
+    }
+
     void observeHeader(Machine machine, String shardName, Digest digest, CustomerHeader header) {
         require(
                 !header.getPlacement().hasIntactSequence() || allowsSequenceGaps(machine.jurisdiction),
@@ -124,6 +130,8 @@ final class Monitor {
                     Invariant.ONE_HOME,
                     () -> shardName + " has " + residence + " for digest " + digest + ", which has no customer");
         } else if (!digest.isCatalog()) {
+            recoveredHistory.observeHeader(machine, digest, header);
+            gaps.observeHeader(machine.jurisdiction, digest, header);
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }
     }

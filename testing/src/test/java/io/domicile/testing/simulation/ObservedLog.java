@@ -13,16 +13,22 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
-/** Reports each appended record, and the numbers of the writes that a log holds durably. */
+/** Reports each appended or replayed record, and the numbers of the writes that a log holds durably. */
 final class ObservedLog implements WriteAheadLog {
     private record PendingWrite(long position, int writeNumber) {}
 
     private final WriteAheadLog delegate;
     private final IntConsumer durableWriteObserver;
     private final Consumer<ByteString> appendObserver;
+    private final Consumer<ByteString> replayObserver;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-    ObservedLog(WriteAheadLog delegate, IntConsumer durableWriteObserver, Consumer<ByteString> appendObserver) {
+    ObservedLog(
+            WriteAheadLog delegate,
+            IntConsumer durableWriteObserver,
+            Consumer<ByteString> appendObserver,
+            Consumer<ByteString> replayObserver) {
+        this.replayObserver = replayObserver;
         this.appendObserver = appendObserver;
         this.delegate = delegate;
         this.durableWriteObserver = durableWriteObserver;
@@ -32,6 +38,7 @@ final class ObservedLog implements WriteAheadLog {
     public void replay(Consumer<ByteString> consumer) {
         delegate.replay(record -> {
             Markers.visitWriteNumbers(record.toString(StandardCharsets.ISO_8859_1), durableWriteObserver);
+            replayObserver.accept(record);
             consumer.accept(record);
         });
     }

@@ -1,12 +1,8 @@
 package io.domicile.testing.simulation;
 
-import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
-import io.domicile.protocol.wire.Entry;
-import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.OperationType;
@@ -28,15 +24,12 @@ import java.util.stream.Collectors;
 final class RecoveredHistory {
     private final Map<Digest, LoggedWrites> writesByDigest = new HashMap<>();
 
-    void observeLogRecord(ByteString encoded) {
-        LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
-        Change change = Slice.copyOf(record.getEntry().getEntry())
-                .parseMessage(Entry.parser())
-                .getChange();
-        Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
-        if (change.getMutationsCount() > 0 && !digest.isCatalog()) {
-            getWrites(digest).addChange(change);
-        }
+    void observeLoggedChange(Machine machine, LoggedChange change) {
+        getWrites(change.digest()).addChange(machine.id, change);
+    }
+
+    void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
+        getWrites(digest).observeHeader(machine.id, header);
     }
 
     /** Requires that {@code records} are the result of the customer's writes, less the last ones before each recovery. */

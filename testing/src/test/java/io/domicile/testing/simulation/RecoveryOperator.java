@@ -19,6 +19,9 @@ final class RecoveryOperator {
     static final int POLL_MILLIS = 200;
     private static final int MAX_ORDER_DELAY_MILLIS = 150;
 
+    /** For so many polls a recovery may wait for a destroyed node, before that node gets an empty disk. */
+    private static final int MAX_BLOCKED_POLL_COUNT = 15;
+
     /** The erasures that the operator's receipts and audit logs show. */
     final List<Digest> erasedDigests = new ArrayList<>();
 
@@ -34,6 +37,7 @@ final class RecoveryOperator {
     /** The newest maps of {@code cluster.json} and of the nodes that have answered. */
     private Topology topology;
 
+    private int blockedPollCount;
     private boolean isStarted;
     private boolean isStopped;
     private Runnable recoveryListener = () -> {};
@@ -142,10 +146,23 @@ final class RecoveryOperator {
         List<RecoveryProcedure.Report> reports = listReports();
         reports.forEach(
                 report -> lostCustomers.addAll(report.status().getRecovery().getLostCustomersList()));
+        boolean isReconciling = reports.stream()
+                .flatMap(report -> report.status().getGroupsList().stream())
+                .anyMatch(GroupStatus::getReconciling);
+        if (!RecoveryProcedure.listSilentNodes(
+                        topology, topology.jurisdictions().get(jurisdiction), reports)
+                .isEmpty()) {
+            // A distrusted voter needs an answer from both peers, and the command needs every node.
+            boolean isBlocked = isReconciling || reports.stream().anyMatch(RecoveryProcedure.Report::isRecovering);
+            blockedPollCount = isBlocked ? blockedPollCount + 1 : 0;
+            if (blockedPollCount >= MAX_BLOCKED_POLL_COUNT) {
+                blockedPollCount = 0;
+                cluster.restartDestroyedNodes(jurisdiction);
+            }
+            return;
+        }
         if (!RecoveryProcedure.isNeeded(topology, reports)) {
-            if (reports.stream()
-                    .flatMap(report -> report.status().getGroupsList().stream())
-                    .anyMatch(GroupStatus::getReconciling)) {
+            if (isReconciling) {
                 return;
             }
             cluster.environment.addCount("recoveries_finished", procedure == null ? 0 : 1);

@@ -39,6 +39,9 @@ record Scenario(
         MembershipPlan membership) {
     static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
 
+    /** Clocks drift in both directions, so two rates differ by the 10% that leases assume. */
+    private static final double MAX_CLOCK_DRIFT = 0.05;
+
     /** The workload's parameters. */
     record Load(
             int customerCount,
@@ -92,11 +95,11 @@ record Scenario(
                 storeSettings,
                 new SimulatedDisk.Settings(SimulatedDisk.Settings.DEFAULT.sectorBytes(), 50_000, maxTaskNanos),
                 drawElement(random, List.of(0, 0, 200_000, 2_000_000)),
-                drawElement(random, List.of(0.0, 0.001, 0.02)),
+                drawElement(random, List.of(0.0, 0.001, 0.02, MAX_CLOCK_DRIFT)),
                 drawElement(random, List.of(0.0, 0.0, 0.002, 0.02)),
                 drawChance(random, 0.3),
                 random.nextInt(6_000, membership.runsAgents() ? 30_000 : 18_000),
-                drawFaults(random, membership),
+                drawFaults(random),
                 drawLogUniform(random, 150, 2_500),
                 drawLogUniform(random, 800, 8_000),
                 drawChance(random, 0.25),
@@ -105,7 +108,7 @@ record Scenario(
     }
 
     /** A run with few kinds of faults reaches states that a mix of all would keep interrupting. */
-    private static List<FaultKind> drawFaults(RandomGenerator random, MembershipPlan membership) {
+    private static List<FaultKind> drawFaults(RandomGenerator random) {
         double share = drawElement(random, List.of(0.15, 0.3, 0.6, 1.0));
         List<FaultKind> faults = new ArrayList<>();
         for (FaultKind kind : FaultKind.values()) {
@@ -116,8 +119,6 @@ record Scenario(
         // A suspended machine notices the lost time by its wall clock, so leases assume that the two do not coincide.
         FaultKind excluded = random.nextBoolean() ? FaultKind.SUSPENSION : FaultKind.WALL_CLOCK_STEP;
         faults.removeIf(kind -> kind == excluded);
-        // A distrusted replica recovers with both peers, so it would wait for ever for one that is destroyed.
-        faults.removeIf(kind -> kind == FaultKind.DIRECTORY_COPY && membership.destroysNodes());
         return faults;
     }
 

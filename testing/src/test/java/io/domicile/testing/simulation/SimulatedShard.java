@@ -14,6 +14,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
@@ -51,6 +52,9 @@ final class SimulatedShard implements Network {
     /** The ticks at which the log had capacity. */
     long writableTickCount;
 
+    /** The log position from which the process has had a Raft entry: 0 if it has replayed one. */
+    long firstEntryPosition = Long.MAX_VALUE;
+
     private final Cluster cluster;
     private final Environment environment;
     private final Machine machine;
@@ -81,11 +85,8 @@ final class SimulatedShard implements Network {
         log = new ObservedLog(
                 sharedLog.openStream(index, this::execute, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
-                record -> {
-                    monitor.leaders.observeLogRecord(machine, record);
-                    monitor.recoveredHistory.observeLogRecord(record);
-                    cluster.membershipChecker.checkLogRecord(machine, record);
-                });
+                this::observeAppend,
+                record -> observeLogRecord(record, 0));
         String shardName = machine + "/" + index;
         store = new ObservedStore(
                 SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings(), scheduler),
@@ -296,6 +297,20 @@ final class SimulatedShard implements Network {
                 }
             });
         });
+    }
+
+    private void observeAppend(ByteString record) {
+        cluster.monitor.leaders.observeLogRecord(machine, record);
+        cluster.membershipChecker.checkLogRecord(machine, record);
+        observeLogRecord(record, log.getLastPosition());
+    }
+
+    private void observeLogRecord(ByteString encoded, long position) {
+        LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
+        if (record.hasEntry()) {
+            firstEntryPosition = Math.min(firstEntryPosition, position);
+            LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
+        }
     }
 
     private void addKnownNodes(Topology topology) {

@@ -32,6 +32,8 @@ final class Simulation {
         }
     }
 
+    private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
+
     private final Environment environment;
     private final Recorder recorder;
 
@@ -105,6 +107,16 @@ final class Simulation {
         liveness.awaitMoveReports();
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();
+        // An earlier corruption can be latent in the third replica.
+        if (Draws.drawChance(environment.createRandom("double corruption"), DOUBLE_CORRUPTION_PROBABILITY)
+                && cluster.nodes.stream().noneMatch(node -> node.getDevice().corrupted)) {
+            environment.trace(TraceLevel.EVENTS, () -> "PHASE: each customer is damaged in two regions");
+            environment.addCount("double_corruptions", 1);
+            faults.corruptTwoReplicas();
+            liveness.awaitReads();
+            liveness.awaitEqualReplicas();
+            liveness.awaitSettledCluster();
+        }
         cluster.nodes.forEach(SimulatedNode::collectCounters);
         // Checksums reveal all injected damage, so a mismatch is a divergence, which the scrubber's repair would hide.
         long mismatchCount = environment.getCounters().get("shard.scrub_mismatches");
@@ -125,6 +137,12 @@ final class Simulation {
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: a new history after the recovery");
         liveness.restoreCustomersWithGaps();
         faults.expireAttempts();
+        for (Customer customer : cluster.monitor.customers) {
+            PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            if (tracker.getOwner() != TrackedMove.NOWHERE && tracker.getLatestHeader(tracker.getOwner()) != null) {
+                cluster.monitor.recoveredHistory.checkRecords(customer, liveness.awaitRecords(customer));
+            }
+        }
         liveness.awaitService();
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();
