@@ -1,5 +1,7 @@
 package io.domicile.core.raft;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.AppendOrBuilder;
@@ -38,8 +40,11 @@ final class TrustRecovery {
     private final RaftListener listener;
     private final Set<Integer> answeredReplicas = new HashSet<>();
 
-    /** The newest membership that any replica has reported. */
-    private Membership membership = Membership.getDefaultInstance();
+    /** The reported memberships with the highest version. A discarded one can have the version of a committed one. */
+    private final Set<Membership> newestMemberships = new LinkedHashSet<>();
+
+    /** By replica id, the membership in the last answer that it gave as trusted. */
+    private final Map<Integer, Membership> trustedMemberships = new HashMap<>();
 
     private boolean termsKnown;
     private long nextQueryMillis;
@@ -72,6 +77,7 @@ final class TrustRecovery {
 
     void reset() {
         answeredReplicas.clear();
+        trustedMemberships.clear();
         termsKnown = false;
         targetTerm = 0;
     }
@@ -93,7 +99,7 @@ final class TrustRecovery {
         if (state.isRecovering() && !areTermsBounded() && clock.getNowMillis() >= nextQueryMillis) {
             nextQueryMillis = clock.getNowMillis() + QUERY_INTERVAL_MILLIS;
             Set<Replica> targets = new LinkedHashSet<>(members.listRemoteReplicas());
-            targets.addAll(members.listOtherVoters(membership));
+            newestMemberships.forEach(membership -> targets.addAll(members.listOtherVoters(membership)));
             targets.forEach(replica ->
                     transport.send(replica, PeerMessage.newBuilder().setTermQuery(Empty.getDefaultInstance())));
         }
@@ -113,9 +119,8 @@ final class TrustRecovery {
         if (!state.isRecovering() || termsKnown) {
             return;
         }
-        for (Membership known : List.of(state.getMembership(), reply.getMembership())) {
-            membership = known.getVersion() > membership.getVersion() ? known : membership;
-        }
+        observeMembership(state.getMembership());
+        observeMembership(reply.getMembership());
         boolean counts = !reply.getRecovering()
                 || from.region() == identity.getRegion()
                 || (reply.getCommanded() && node.isRecoveryCommanded());
@@ -126,7 +131,12 @@ final class TrustRecovery {
                 state.forfeitVote();
             }
         }
-        termsKnown = (membership.getVersion() > 0 && hasEnoughAnswers()) || hasAllParticipantAnswers();
+        if (!reply.getRecovering()) {
+            trustedMemberships.put(from.id(), reply.getMembership());
+        }
+        termsKnown = (!newestMemberships.isEmpty() && newestMemberships.stream().allMatch(this::hasEnoughAnswers))
+                || trustedMemberships.values().stream().anyMatch(this::isConfirmedByVoters)
+                || hasAllParticipantAnswers();
     }
 
     /** Returns whether this replica may process {@code append}, whose term is its own. */
@@ -163,10 +173,29 @@ final class TrustRecovery {
      * A voter must hear from all the others. A learner needs only a quorum, so that one lost region cannot stop it: any
      * quorum that it helped to form as an incoming voter included two of these voters, and one of them has answered.
      */
-    private boolean hasEnoughAnswers() {
+    private boolean hasEnoughAnswers(Membership membership) {
         return Quorums.isVoter(membership, identity.getReplicaId())
                 ? members.listOtherVoters(membership).stream().allMatch(voter -> answeredReplicas.contains(voter.id()))
                 : Quorums.computeQuorumValue(membership, id -> answeredReplicas.contains(id) ? 1 : 0) == 1;
+    }
+
+    /**
+     * Returns whether all other voters of {@code candidate} are trusted and have no later membership. A later one is then
+     * uncommitted, so each of its quorums has included one of them, and its incoming voter need not answer.
+     */
+    private boolean isConfirmedByVoters(Membership candidate) {
+        return candidate.getVersion() > 0
+                && members.listOtherVoters(candidate).stream()
+                        .map(voter -> trustedMemberships.get(voter.id()))
+                        .allMatch(reported -> reported != null && (reported.getVersion() < candidate.getVersion() || reported.equals(candidate)));
+    }
+
+    private void observeMembership(Membership membership) {
+        newestMemberships.removeIf(known -> known.getVersion() < membership.getVersion());
+        if (membership.getVersion() > 0
+                && newestMemberships.stream().allMatch(known -> known.getVersion() == membership.getVersion())) {
+            newestMemberships.add(membership);
+        }
     }
 
     /** The voters that take no part in a restart no longer exist. */
