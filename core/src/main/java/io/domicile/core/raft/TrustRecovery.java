@@ -1,7 +1,5 @@
 package io.domicile.core.raft;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.AppendOrBuilder;
@@ -10,9 +8,10 @@ import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.TermReply;
 import io.domicile.protocol.wire.Trust;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -187,7 +186,8 @@ final class TrustRecovery {
         return candidate.getVersion() > 0
                 && members.listOtherVoters(candidate).stream()
                         .map(voter -> trustedMemberships.get(voter.id()))
-                        .allMatch(reported -> reported != null && (reported.getVersion() < candidate.getVersion() || reported.equals(candidate)));
+                        .allMatch(reported -> reported != null
+                                && (reported.getVersion() < candidate.getVersion() || reported.equals(candidate)));
     }
 
     private void observeMembership(Membership membership) {

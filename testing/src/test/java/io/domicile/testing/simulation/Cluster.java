@@ -117,6 +117,7 @@ final class Cluster {
                     && listed.state() != Topology.NodeState.REMOVED
                     && !nodes.contains(node)) {
                 nodes.add(node);
+                node.wasDestroyed = true;
                 node.replaceDevice(false);
                 node.release();
             }

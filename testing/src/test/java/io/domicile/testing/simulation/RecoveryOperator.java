@@ -109,8 +109,10 @@ final class RecoveryOperator {
 
     private boolean tryAttestDestruction(Holder holder) {
         SimulatedNode owner = cluster.getNode(holder.getNodeId());
-        if (cluster.monitor.allowsSequenceGaps(jurisdiction) && !cluster.nodes.contains(owner)) {
-            // A removed node cannot sign a lost release again, so the operator destroys its disks.
+        if ((cluster.monitor.allowsSequenceGaps(jurisdiction) || owner.wasDestroyed)
+                && !cluster.nodes.contains(owner)) {
+            // A removed node cannot sign a lost release again, so the operator destroys its disks. A recovery can also
+            // commit the removal of a dead node that was started for it.
             owner.listDevices().forEach(device -> device.retired = true);
         }
         if (holder.getDiskId() != holder.getNodeId()) {

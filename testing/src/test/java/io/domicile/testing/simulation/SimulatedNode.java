@@ -29,6 +29,9 @@ final class SimulatedNode implements DiskListener {
     /** The operator may have removed the node, so it gets no restore that nothing would erase. */
     boolean isLeaving;
 
+    /** The operator has tried to remove the node as dead, and then had to start it with an empty disk. */
+    boolean wasDestroyed;
+
     /** The disk was rolled back without a flag, and no node has noticed. A witness that is cut off still can. */
     boolean hasUndetectedRollback;
 
@@ -173,6 +176,12 @@ final class SimulatedNode implements DiskListener {
             replaceDevice(true);
             environment.events.scheduleMillis(random.nextInt(MAX_SUPERVISOR_DELAY_MILLIS), this::release);
             return;
+        } else if (error instanceof UncheckedIOException
+                && error.getMessage().contains("No space")
+                && shards.size() < device.topology.shardCount()
+                && !device.incompleteStores.isEmpty()) {
+            // A start needs free space for the files that a fault has removed or shortened.
+            environment.addCount("starts_without_space", 1);
         } else if (error instanceof UncheckedIOException && device.syncFailurePending) {
             device.syncFailurePending = device.disk.hasPendingSyncFailure();
             device.hasFailedSync = true;
