@@ -20,4 +20,5 @@ can be revoked. The handshake checks the authority's expiry.
 unknown.
 
 **Tests.** `RevocationTest.refusesANodeThatTheMapDoesNotList` and `revokesAUserWithAnyNameButNotTheNodeOfThatName`,
+`MapOffersTest.revokesRemovedNodeThatOnlyForeignMapLists`,
 `MapEditsTest.neverReusesTheNameOfARegion`, `ConnectionTest.refusesAValidCertificateOfAnExpiredAuthority`.

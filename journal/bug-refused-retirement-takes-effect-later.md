@@ -13,4 +13,5 @@ see in use. After it, the shards accept the attestation, so the node stops at on
 retired. Voiding the record was rejected: another partition may have committed the attestation, or may still do so, and the
 refusal would be false.
 
-**Tests.** `DiskIdentityTest.recordedRetirementTakesEffectWhileTheNodeRuns`.
+**Tests.** `DiskIdentityTest.recordedRetirementTakesEffectWhileTheNodeRuns`, `OperatorHistoryTest`,
+`RetiredDiskTest.peerReportsDiskAsInUseUntilItsNodeStops`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MapOffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -45,6 +46,26 @@ class MapOffersTest {
         assertThatThrownBy(() -> MapOffers.parseMaps(
                         MapOffer.newBuilder().addMapsJson("{").build(), US, EU))
                 .hasMessageContaining("malformed");
+    }
+
+    @Test
+    void revokesRemovedNodeThatOnlyForeignMapLists() {
+        Identity removed = new Identity("test", "eu", "eu-0", Role.NODE, "eu-0-1");
+        Topology.Jurisdiction restored = createMap("eu", 0);
+        List<Topology.Region> regions = new ArrayList<>(restored.regions());
+        Topology.Node removedNode =
+                new Topology.Node(9, removed.name(), "127.0.0.1", 0, 0, 0, Topology.NodeState.REMOVED);
+        regions.set(0, new Topology.Region("eu-0", List.of(TOPOLOGY.getNode(0), removedNode)));
+        Topology foreignTopology = TOPOLOGY.withJurisdiction(new Topology.Jurisdiction(
+                "eu", regions, 6, List.of(TOPOLOGY.listReplicas(restored, 0), TOPOLOGY.listReplicas(restored, 1))));
+        MapOffer request = MapOffer.newBuilder().setRequestsRevokedUsers(true).build();
+
+        List<Topology.User> revocations =
+                MapOffers.listRevocations(MapOffers.createReply(foreignTopology, US, EU, request), TOPOLOGY);
+
+        assertThat(removed.isRevoked(TOPOLOGY)).isFalse();
+        assertThat(removed.isRevoked(TOPOLOGY.withJurisdiction(restored.withRevokedUsers(revocations))))
+                .isTrue();
     }
 
     private static Topology.Jurisdiction createMap(String name, int firstNodeId) {

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Retires disks, and keeps each retirement and recovery as a record of the catalog. Its methods block. Thread-safe. */
 final class OperatorHistory {
@@ -58,7 +59,7 @@ final class OperatorHistory {
                 new DiskState(request.node(), HexFormat.of().toHexDigits(request.diskId()), DiskState.RETIRED);
         Surveyor.Survey survey = surveyor.surveyShards().join();
         requireRetirable(retired, survey);
-        waitUntilUnused(retired, survey);
+        waitUntilUnused(retired, survey, () -> surveyor.surveyShards().join());
         addEntry(
                 session,
                 caller,
@@ -96,11 +97,9 @@ final class OperatorHistory {
     }
 
     /** The peers of a node can still reach it when this node cannot, and they notice its end only after a timeout. */
-    private void waitUntilUnused(DiskState disk, Surveyor.Survey firstSurvey) {
+    static void waitUntilUnused(DiskState disk, Surveyor.Survey firstSurvey, Supplier<Surveyor.Survey> nextSurveys) {
         long deadlineMillis = CatalogSession.getNowMillis() + PEER_CONTACT_TIMEOUT_MILLIS;
-        for (Surveyor.Survey survey = firstSurvey;
-                isInUse(disk, survey);
-                survey = surveyor.surveyShards().join()) {
+        for (Surveyor.Survey survey = firstSurvey; isInUse(disk, survey); survey = nextSurveys.get()) {
             if (CatalogSession.getNowMillis() >= deadlineMillis) {
                 throw createInUseRefusal(disk);
             }

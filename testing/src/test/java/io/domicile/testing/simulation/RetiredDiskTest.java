@@ -4,9 +4,31 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Request;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RetiredDiskTest {
+    @Test
+    void peerReportsDiskAsInUseUntilItsNodeStops() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            Request request = Request.newBuilder()
+                    .setGetShardStatus(Request.getDefaultInstance().getGetShardStatus())
+                    .build();
+            Supplier<List<Holder>> holdersInUse = () -> script.await(script.askNode(script.getNode(EU, 1), request))
+                    .getShardStatus()
+                    .getHoldersInUseList();
+            assertThat(holdersInUse.get()).map(Holder::getNodeId).contains(node.nodeId);
+
+            node.holdDown(true);
+            script.runForMillis(3_000);
+
+            assertThat(holdersInUse.get()).map(Holder::getNodeId).hasSize(2).doesNotContain(node.nodeId);
+        });
+    }
+
     @Test
     void nodeOnRetiredDiskStopsOnceItsPeersAreBack() {
         FaultScript.run(script -> {
