@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
+import io.domicile.server.admin.NodeHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,17 @@ class ShardReportsTest {
 
         assertThat(health.serving()).isTrue();
         assertThat(health.survivesRegionLoss()).isFalse();
+    }
+
+    @Test
+    void countsNoPartitionWhoseLeadersHaveReplacedTheNode() {
+        ShardStatus.Builder leader = createStatus(0, 0, 0);
+        leader.getGroupsBuilderList()
+                .forEach(group -> group.addAllQuorumNodeIds(List.of(0, group.getPartition() == 0 ? 7 : 1, 2)));
+
+        assertThat(createHealth(createReport(0, leader)).nodes())
+                .map(NodeHealth::replicaCount)
+                .containsExactly(2, 1, 2);
     }
 
     @Test

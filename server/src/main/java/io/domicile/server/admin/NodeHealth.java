@@ -6,7 +6,9 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import io.netty.util.NetUtil;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -64,8 +66,29 @@ public record NodeHealth(
                         .mapToInt(ShardStatus::getUnrepairableCustomerCount)
                         .sum(),
                 node.state() == Topology.NodeState.DRAINING,
-                topology.countVotingReplicas(node.id()),
+                countVotingPartitions(topology, location, node, reports),
                 (int) groups.stream().filter(GroupStatus::getLeading).count());
+    }
+
+    /** The map lags behind a change of voters, so it counts only for the partitions of which no leader has answered. */
+    private static int countVotingPartitions(
+            Topology topology, Topology.Location location, Topology.Node node, List<ShardReport> reports) {
+        Map<Integer, Boolean> votesByPartition = reports.stream()
+                .flatMap(report -> report.status().stream())
+                .flatMap(shard -> shard.getGroupsList().stream())
+                .filter(group -> group.getQuorumNodeIdsCount() > 0)
+                .collect(Collectors.toMap(
+                        GroupStatus::getPartition,
+                        group -> group.getQuorumNodeIdsList().contains(node.id()),
+                        Boolean::logicalOr));
+        for (int partition : topology.listPartitions(node.id())) {
+            votesByPartition.putIfAbsent(
+                    partition,
+                    topology.getReplica(location.jurisdiction(), partition, location.regionIndex())
+                                    .id()
+                            == node.id());
+        }
+        return Collections.frequency(votesByPartition.values(), true);
     }
 
     /** A replica that the map lists has no groups to report until its shard has opened it. */
