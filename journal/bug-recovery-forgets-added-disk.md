@@ -17,6 +17,5 @@ erasures did not wait for that disk. A participant that has left the map now bec
 **Test.** `RecoveryAfterNodeChangeTest.moveWaitsForLostDiskOfNodeThatWasAddedAfterCopies`,
 `moveWaitsForRestoredDiskThatWasReleased`, and the `RECEIPT` check.
 
-**Cost.** The operator must also retire the placeholder of a node that never held data. If a known node both got and lost a
-disk after the copies, that disk is in no surviving state, and is not listed. This remains open
-(`moveWaitsForLostReplacementDiskThatWasInstalledAfterCopies`). The witnesses abroad know such disks; asking them was not tried.
+**Cost.** The operator must also retire the placeholder of a node that never held data.
+A known node can also have had [a later disk](bug-recovery-forgets-replacement-disk.md).

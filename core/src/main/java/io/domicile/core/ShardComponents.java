@@ -287,6 +287,7 @@ final class ShardComponents {
                 customers,
                 catchUp,
                 border,
+                witnesses,
                 placementFeed::revokeLeases);
     }
 

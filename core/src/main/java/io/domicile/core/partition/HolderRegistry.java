@@ -217,12 +217,15 @@ public final class HolderRegistry {
 
     private void requestRelease(Partition partition, Holder holder) {
         if (holder.getNodeId() == localShard.getNodeId()) {
-            // The partition has returned to this node as a new replica.
-            lifecycle.release(
-                    partition.getIndex(),
-                    holder.getReplicaId(),
-                    holder.getNodeId(),
-                    statement -> receiveRelease(partition, holder.getReplicaId(), localShard.getDiskId(), statement));
+            // The partition has returned to this node as a new replica. A former disk can only be retired.
+            if (holder.getDiskId() == localShard.getDiskId()) {
+                lifecycle.release(
+                        partition.getIndex(),
+                        holder.getReplicaId(),
+                        holder.getNodeId(),
+                        statement ->
+                                receiveRelease(partition, holder.getReplicaId(), localShard.getDiskId(), statement));
+            }
             return;
         }
         Peer peer = peers.get(holder.getNodeId());

@@ -48,7 +48,9 @@ public final class WitnessedDisks {
     DiskReportReply.Builder checkReport(int nodeId, DiskReport report) {
         DiskReportReply.Builder reply = DiskReportReply.newBuilder()
                 .setSession(report.getSession())
-                .setDurablePosition(report.getDurablePosition());
+                .setDurablePosition(report.getDurablePosition())
+                .addAllDiskIds(
+                        listKeys(nodeId).stream().map(Key::diskId).distinct().toList());
         WitnessedDisk reported = WitnessedDisk.newBuilder()
                 .setNodeId(nodeId)
                 .setDiskId(report.getDiskId())

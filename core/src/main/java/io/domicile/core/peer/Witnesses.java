@@ -11,6 +11,8 @@ import io.domicile.storage.WriteAheadLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
@@ -22,6 +24,7 @@ public final class Witnesses {
     private static final long START_RETRY_MILLIS = 100;
     private static final long REPORT_INTERVAL_MILLIS = 500;
     private static final long NO_ANSWER = -1;
+    private static final int MAX_WITNESSED_DISK_COUNT = 256;
 
     private final LocalShard localShard;
     private final LocalClock clock;
@@ -37,6 +40,8 @@ public final class Witnesses {
 
     /** By the node id of each present or former witness, the highest position of this session that it has answered. */
     private final Map<Integer, Long> answeredPositions = new LinkedHashMap<>();
+
+    private final Set<Long> witnessedDiskIds = new TreeSet<>();
 
     private List<Integer> presentWitnessIds = List.of();
     private long reportedSession;
@@ -78,6 +83,11 @@ public final class Witnesses {
 
     public static boolean isWitnessMessage(BorderMessage message) {
         return message.hasDiskReport() || message.hasDiskReportReply();
+    }
+
+    /** Returns the present and former disks of this node that a witness has named. */
+    public Set<Long> getWitnessedDiskIds() {
+        return witnessedDiskIds;
     }
 
     /** Follows a change of the topology. */
@@ -122,6 +132,9 @@ public final class Witnesses {
         if (reply.getSession() != session.getId() || !answeredPositions.containsKey(nodeId)) {
             return;
         }
+        reply.getDiskIdsList().stream()
+                .takeWhile(_ -> witnessedDiskIds.size() < MAX_WITNESSED_DISK_COUNT)
+                .forEach(witnessedDiskIds::add);
         if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
         } else if (session.isSettled() || knowsAllWitnesses(nodeId, reply)) {

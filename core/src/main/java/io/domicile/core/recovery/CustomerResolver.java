@@ -6,6 +6,7 @@ import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
@@ -13,6 +14,7 @@ import io.domicile.protocol.wire.Residence;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ final class CustomerResolver {
     private final Change.Builder change;
     private final Placement.Builder placement;
     private final Map<Integer, Move> moves = new TreeMap<>();
+    private Set<String> reconcilingJurisdictions = Set.of();
 
     /** Edits {@code change}, the next one after {@code previous}. {@code records} has one per jurisdiction at most. */
     CustomerResolver(
@@ -83,6 +86,11 @@ final class CustomerResolver {
                         .anyMatch(move -> move.getAttempt() == attempt);
     }
 
+    /** Names the jurisdictions that are recovering too, whether or not they have a record of the customer. */
+    void setReconcilingJurisdictions(Set<String> jurisdictions) {
+        reconcilingJurisdictions = jurisdictions;
+    }
+
     /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
     boolean needsHeader() {
         // The issuer needs a tombstone, or the id could be created again.
@@ -105,15 +113,34 @@ final class CustomerResolver {
                 .anyMatch(record -> record.streamArrivals().anyMatch(attempt -> attempt >= erasure.getAttempt())
                         || (record.location().attempt() >= erasure.getAttempt()
                                 && !record.location().jurisdiction().equals(jurisdiction)));
+        ForeignRecord preparedCopy = records.stream()
+                .filter(record -> record.hasCopyFrom(jurisdiction)
+                        && record.isPrepared(record.summary().getGeneration())
+                        && record.summary().getGeneration() >= erasure.getAttempt())
+                .max(Comparator.comparingInt(record -> record.summary().getGeneration()))
+                .orElse(null);
         if (hasLeft
                 || records.stream()
                         .flatMapToInt(this::streamStagedAttempts)
                         .anyMatch(attempt -> attempt >= erasure.getAttempt())) {
             moves.remove(erasure.getAttempt());
             placement.clearErased().clearNeedsWitness();
-            return resolvePlacement(!hasLeft);
+            return hasLeft || wasErased || preparedCopy == null
+                    ? resolvePlacement(!hasLeft)
+                    : commitLastCopy(preparedCopy);
         }
         return resolvePlacement(wasErased);
+    }
+
+    /** Commits the move that has left the only copy, since a discarded erasure has removed the records here. */
+    private Outcome commitLastCopy(ForeignRecord destination) {
+        int attempt = destination.summary().getGeneration();
+        decideMove(attempt, destination, MoveState.MOVE_STATE_ERASING);
+        decideOtherMoves();
+        settleArrivals();
+        Outcome outcome = depart(new Location(attempt, destination.jurisdiction()));
+        Moves.setMoves(change, placement, moves.values());
+        return outcome;
     }
 
     private Outcome resolvePlacement(boolean wasErased) {
@@ -139,6 +166,13 @@ final class CustomerResolver {
                     .noneMatch(record -> record.location().attempt() > newestAttempt
                             || record.location().equals(new Location(newestAttempt, record.jurisdiction())));
         }
+        if (isHere && placement.getResidence() == Residence.RESIDENCE_PREPARED) {
+            Moves.recordSource(placement, previous.getGeneration(), placement.getHintJurisdiction());
+        }
+        if (!isHere && awaitsSourceOfCopy(location)) {
+            Moves.setMoves(change, placement, moves.values());
+            return Outcome.UNCHANGED;
+        }
         settleArrivals();
         Outcome outcome = Outcome.UNCHANGED;
         if (isHere && !placement.getErased()) {
@@ -148,6 +182,13 @@ final class CustomerResolver {
         }
         Moves.setMoves(change, placement, moves.values());
         return outcome;
+    }
+
+    /** Returns whether only a restored erasure outranks the prepared copy here. Its source will drop that, and decide the move. */
+    private boolean awaitsSourceOfCopy(@Nullable Location location) {
+        return placement.getResidence() == Residence.RESIDENCE_PREPARED
+                && new Location(previous.getGeneration(), placement.getHintJurisdiction()).equals(location)
+                && records.stream().anyMatch(record -> record.hasRestoredErasure(previous.getGeneration()));
     }
 
     /** Returns whether the prepared copy here is the newest state, which a restored source would activate. */
@@ -292,6 +333,10 @@ final class CustomerResolver {
                         .mapToInt(record -> record.location().attempt())
                         .max()
                         .orElse(0));
+        settledAttempt = placement.getMoveSourcesList().stream()
+                .filter(this::isLostAtSource)
+                .mapToInt(source -> source.getAttempt() - 1)
+                .reduce(settledAttempt, Math::min);
         // An earlier move can be unfinished again, if its source was rolled back too.
         placement.setSettledAttempt(streamInboundMoves()
                 .filter(move -> move.getState() == MoveState.MOVE_STATE_DONE)
@@ -302,6 +347,15 @@ final class CustomerResolver {
                     .filter(move -> move.getToRequester() && move.getState() == MoveState.MOVE_STATE_ERASING)
                     .forEach(move -> Moves.recordSource(placement, move.getAttempt(), source.jurisdiction()));
         }
+    }
+
+    /** Returns whether the source of an arrival is recovering from a state before it. It resumes only an unsettled move. */
+    private boolean isLostAtSource(MoveSource source) {
+        return reconcilingJurisdictions.contains(source.getJurisdiction())
+                && !moves.containsKey(source.getAttempt())
+                && records.stream()
+                        .noneMatch(record -> record.jurisdiction().equals(source.getJurisdiction())
+                                && record.location().attempt() >= source.getAttempt());
     }
 
     private Outcome keep() {
@@ -320,6 +374,12 @@ final class CustomerResolver {
                 .clearStream()
                 .clearNextChunk();
         Floors.forIncarnation(incarnation).raiseCounters(change.getHeaderBuilder(), placement, wallMillis);
+        // An earlier recovery with a fast clock can have issued attempts above this floor.
+        placement.setAttempt(records.stream()
+                .flatMapToInt(record -> IntStream.of(
+                        record.location().attempt(), record.summary().getGeneration()))
+                .map(attempt -> attempt + 1)
+                .reduce(placement.getAttempt(), Math::max));
         return outcome;
     }
 

@@ -52,6 +52,15 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
         return summary.getResidence() == Residence.RESIDENCE_PREPARED && summary.getGeneration() == attempt;
     }
 
+    /** Returns whether {@code attempt} is an unfinished erasure in a jurisdiction that has yet to reconcile. */
+    boolean hasRestoredErasure(int attempt) {
+        return summary.getReconciling()
+                && location.equals(new Location(attempt, jurisdiction))
+                && listDepartures().stream()
+                        .anyMatch(move ->
+                                move.getAttempt() == attempt && move.getState() == MoveState.MOVE_STATE_ERASING);
+    }
+
     boolean hasAborted(int attempt) {
         return summary.getMovesList().stream().anyMatch(move -> move.getInbound() && move.getAttempt() == attempt);
     }

@@ -37,6 +37,7 @@ final class InventoryPage {
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
+    private final Set<String> reconcilingJurisdictions = new TreeSet<>();
     private Digest last;
     private long resendMillis;
 
@@ -78,6 +79,10 @@ final class InventoryPage {
     /** Returns the other jurisdictions that report their own erasure of {@code digest}. */
     Set<String> getErasingJurisdictions(Digest digest) {
         return erasingJurisdictions.getOrDefault(digest, Set.of());
+    }
+
+    Set<String> getReconcilingJurisdictions() {
+        return reconcilingJurisdictions;
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
@@ -127,6 +132,9 @@ final class InventoryPage {
                         .computeIfAbsent(digest, _ -> new TreeSet<>())
                         .add(jurisdiction);
             }
+        }
+        if (reply.getReconciling()) {
+            reconcilingJurisdictions.add(jurisdiction);
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {

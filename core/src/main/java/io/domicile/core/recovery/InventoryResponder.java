@@ -122,7 +122,8 @@ final class InventoryResponder {
         String requester = border.getJurisdiction(query.message().getOriginNodeId());
         InventoryReply.Builder reply = InventoryReply.newBuilder()
                 .setQueryId(query.message().getInventoryQuery().getQueryId())
-                .setHome(query.group().getHome());
+                .setHome(query.group().getHome())
+                .setReconciling(query.partition().isReconciling());
         Digest last = localShard.getTopology().getLastDigest(query.partition().getIndex());
         List<RecordStore.IndexEntry> page =
                 customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));

@@ -20,8 +20,11 @@ import java.util.stream.Collectors;
 final class LostDisks {
     private LostDisks() {}
 
-    /** Lists the known disks on which no node runs, and one placeholder for each node of which no disk is known. */
-    static List<Holder> listLostDisks(Topology.Jurisdiction map, List<Report> reports) {
+    /**
+     * Lists the known disks on which no node runs, and one placeholder for each node of which no disk is known. With
+     * {@code hasWitnesses}, a node that has lost state also gets one unless a witness has named its disks.
+     */
+    static List<Holder> listLostDisks(Topology.Jurisdiction map, List<Report> reports, boolean hasWitnesses) {
         Map<Integer, Long> currentDiskIds = new HashMap<>();
         reports.forEach(
                 report -> currentDiskIds.put(report.nodeId(), report.status().getDiskId()));
@@ -32,13 +35,20 @@ final class LostDisks {
         for (Topology.Node node : map.regions().stream()
                 .flatMap(region -> region.nodes().stream())
                 .toList()) {
-            if (!holders.containsKey(node.id()) && !releasedDisks.containsKey(node.id())) {
-                lostDisks.add(Holder.newBuilder()
-                        .setNodeId(node.id())
-                        .setDiskId(node.id())
-                        .build());
-            }
+            List<Report> nodeReports = reports.stream()
+                    .filter(report -> report.nodeId() == node.id())
+                    .toList();
             Map<Long, Holder> disksById = new TreeMap<>();
+            if (holders.containsKey(node.id()) || releasedDisks.containsKey(node.id())) {
+                nodeReports.stream()
+                        .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
+                        .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
+                if (hasWitnesses && disksById.isEmpty() && nodeReports.stream().anyMatch(Report::isRecovering)) {
+                    disksById.put((long) node.id(), createHolder(node, node.id()));
+                }
+            } else {
+                disksById.put((long) node.id(), createHolder(node, node.id()));
+            }
             if (node.state() != Topology.NodeState.REMOVED) {
                 releasedDisks.getOrDefault(node.id(), List.of()).forEach(disk -> disksById.put(disk.getDiskId(), disk));
             }
@@ -50,6 +60,10 @@ final class LostDisks {
                     .forEach(lostDisks::add);
         }
         return lostDisks;
+    }
+
+    private static Holder createHolder(Topology.Node node, long diskId) {
+        return Holder.newBuilder().setNodeId(node.id()).setDiskId(diskId).build();
     }
 
     /** An interrupted run has added the current disks to the holder sets, but its lost disks are only in its plans. */

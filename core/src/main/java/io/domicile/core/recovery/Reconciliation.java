@@ -288,6 +288,7 @@ final class Reconciliation {
                 incarnations.getCurrent(),
                 clock.getWallMillis(),
                 change);
+        resolver.setReconcilingJurisdictions(complete.getReconcilingJurisdictions());
         boolean isKnown = Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
         // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
         Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());

@@ -8,6 +8,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Session;
+import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
@@ -49,6 +50,7 @@ public final class RecoveryCoordinator {
     private final Partitions partitions;
     private final Customers customers;
     private final Border border;
+    private final Witnesses witnesses;
     private final Runnable onJoin;
     private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
@@ -83,7 +85,9 @@ public final class RecoveryCoordinator {
             Customers customers,
             CatchUp catchUp,
             Border border,
+            Witnesses witnesses,
             Runnable onJoin) {
+        this.witnesses = witnesses;
         this.onJoin = onJoin;
         this.localShard = localShard;
         this.counters = counters;
@@ -268,6 +272,7 @@ public final class RecoveryCoordinator {
                 .addAllUnknownNodeIds(listUnknownNodeIds())
                 .addAllPlans(incarnations.listPlans())
                 .addAllReleasedDisks(listReleasedDisks())
+                .addAllWitnessedDiskIds(witnesses.getWitnessedDiskIds())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
                 .addAllUndoneMoves(undoneMoves.getMoveIds())

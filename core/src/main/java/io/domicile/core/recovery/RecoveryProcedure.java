@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryProcedure {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
+    /** A jurisdiction that has just returned can answer the survey before its witnesses have reached every node. */
+    private static final int MAX_WITNESS_POLL_COUNT = 20;
+
     /** The status of one shard. */
     public record Report(int nodeId, String nodeName, int region, ShardStatus status) {
         public boolean isRecovering() {
@@ -81,6 +84,7 @@ public final class RecoveryProcedure {
     private List<Holder> lostDisks = List.of();
     private int incarnation;
     private int reerasedCustomerCount;
+    private int witnessPollCount;
     private boolean isStored;
 
     public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests) {
@@ -175,6 +179,12 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
+            lostDisks = LostDisks.listLostDisks(
+                    map, reports, topology.jurisdictions().size() > 1);
+            boolean lacksWitness = !lostDisks.equals(LostDisks.listLostDisks(map, reports, false));
+            if (lacksWitness && witnessPollCount++ < MAX_WITNESS_POLL_COUNT) {
+                return null;
+            }
             int nextIncarnation = selectIncarnation(statuses);
             if (topology.jurisdictions().stream()
                     .anyMatch(each -> each.version() >= MapRanges.getFirstVersion(nextIncarnation))) {
@@ -187,7 +197,6 @@ public final class RecoveryProcedure {
             incarnation = nextIncarnation;
             planned.forEach(
                     survey -> plansByPartition.put(survey.getPartition(), survey.createPlan(incarnation, reports)));
-            lostDisks = LostDisks.listLostDisks(map, reports);
         }
         requirePlansCoverReplicas(surveys);
         if (!isStored) {

@@ -20,6 +20,9 @@ public record Floors(long version, long epoch, int attempt) {
     private static final long VERSIONS_PER_MILLISECOND = 5;
     private static final long MILLIS_PER_EPOCH = 2_000;
 
+    /** This offset exceeds the range of one incarnation. A later incarnation has a later time too, so it stays above. */
+    private static final long MILLIS_PER_ATTEMPT = 20_000;
+
     /** After these 57 years, a tenth of each range remains. */
     private static final long MAX_ELAPSED_MILLIS = 1_800_000_000_000L;
 
@@ -36,14 +39,16 @@ public record Floors(long version, long epoch, int attempt) {
     }
 
     /**
-     * Also adds the time to a version or an epoch that is below its floor. An incarnation is used twice if every record of
-     * it was lost, and the second use then still starts above the values of the first.
+     * Also adds the time to the attempt, and to a version or an epoch that is below its floor. An incarnation is used twice
+     * if every record of it was lost, and the second use then still starts above the values of the first.
      */
     public void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement, long wallMillis) {
         long elapsedMillis = Math.clamp(wallMillis - CLOCK_ORIGIN_MILLIS, 0, MAX_ELAPSED_MILLIS);
         long versionOffset = header.getVersion() < version ? elapsedMillis * VERSIONS_PER_MILLISECOND : 0;
         long epochOffset = placement.getEpoch() < epoch ? elapsedMillis / MILLIS_PER_EPOCH : 0;
-        new Floors(version + versionOffset, epoch + epochOffset, attempt).raiseCounters(header, placement);
+        int attemptOffset = attempt > 0 ? (int) (elapsedMillis / MILLIS_PER_ATTEMPT) : 0;
+        new Floors(version + versionOffset, epoch + epochOffset, attempt + attemptOffset)
+                .raiseCounters(header, placement);
     }
 
     public void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement) {

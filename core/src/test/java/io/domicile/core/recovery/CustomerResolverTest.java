@@ -1,6 +1,7 @@
 package io.domicile.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.runtime.Floors;
@@ -8,14 +9,17 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CustomerResolverTest {
     private static final int INCARNATION = 3;
@@ -63,7 +67,7 @@ class CustomerResolverTest {
 
     @Test
     void restoredErasureFollowsAbortOfMoveThatTookItsAttempt() {
-        Placement placement = resolvePlacement("", createPreparedCopy("eu", 1));
+        Placement placement = resolvePlacement("", createCopy("eu", 1, Residence.RESIDENCE_STAGING));
 
         assertThat(placement.getMovesList())
                 .map(Move::getDestinationJurisdiction)
@@ -106,7 +110,7 @@ class CustomerResolverTest {
 
     @Test
     void restoredErasureFollowsAbortOfMoveWithLaterAttempt() {
-        Placement placement = resolvePlacement("", createPreparedCopy("eu", 2));
+        Placement placement = resolvePlacement("", createCopy("eu", 2, Residence.RESIDENCE_STAGING));
 
         assertThat(placement.getMovesList())
                 .map(Move::getDestinationJurisdiction)
@@ -126,9 +130,6 @@ class CustomerResolverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the range of attempts is too small for an offset from the clock",
-            withExceptions = AssertionError.class)
     void repeatedIncarnationStartsAboveAttemptsOfItsFirstUse() {
         long firstMillis = Instant.parse("2027-03-01T00:00:00Z").toEpochMilli();
 
@@ -195,9 +196,120 @@ class CustomerResolverTest {
         assertThat(change.getHeader().getPlacement().getResidence()).isEqualTo(Residence.RESIDENCE_RESIDENT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void restoredErasureYieldsToPreparedCopy(int attempt) {
+        Placement placement = resolvePlacement("", createPreparedCopy("eu", attempt));
+
+        assertThat(placement.getErased()).isFalse();
+        assertThat(placement.getHintJurisdiction()).isEqualTo("eu");
+        assertThat(placement.getAttempt()).isEqualTo(attempt);
+        assertThat(placement.getMovesList())
+                .map(Move::getAttempt, Move::getState, Move::getDestinationJurisdiction)
+                .containsExactly(tuple(attempt, MoveState.MOVE_STATE_ERASING, "eu"));
+    }
+
+    @Test
+    void provenErasureAbortsPreparedCopyThatFollowsRestoredErasure() {
+        Placement placement = resolvePlacement("", true, createPreparedCopy("eu", 1));
+
+        assertThat(placement.getErased()).isTrue();
+        assertThat(placement.getMovesList())
+                .map(Move::getState, Move::getDestinationJurisdiction)
+                .containsExactly(tuple(MoveState.MOVE_STATE_ABORTING, "eu"), tuple(MoveState.MOVE_STATE_ERASING, ""));
+    }
+
+    @Test
+    void preparedCopyStaysWhileItsSourceReconcilesRestoredErasure() {
+        CustomerHeader prepared = createPreparedHeader();
+        Change.Builder change = Change.newBuilder().setHeader(prepared);
+        CustomerSummary erased = CustomerSummary.newBuilder()
+                .setGeneration(1)
+                .setReconciling(true)
+                .addMoves(MoveSummary.newBuilder().setAttempt(1).setState(MoveState.MOVE_STATE_ERASING))
+                .build();
+        List<ForeignRecord> records = List.of(new ForeignRecord("eu", new Location(1, "eu"), erased));
+
+        new CustomerResolver("us", prepared, records, INCARNATION, 0, change).resolve(false);
+
+        assertThat(change.getClear()).isFalse();
+        assertThat(change.getHeader().getPlacement().getResidence()).isEqualTo(Residence.RESIDENCE_PREPARED);
+        assertThat(change.getHeader().getPlacement().getSettledAttempt()).isZero();
+    }
+
+    /** The customer moved from {@code eu} to {@code us}, and on to {@code br}. {@code eu} has no trace of that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void arrivalStaysUnsettledWhileItsSourceReconciles(boolean isSourceReconciling) {
+        Placement.Builder arrived = Placement.newBuilder();
+        Moves.recordSource(arrived, 1, "eu");
+        Move departure = Move.newBuilder()
+                .setAttempt(2)
+                .setArrivalAttempt(1)
+                .setDestinationJurisdiction("br")
+                .build();
+        CustomerHeader departed =
+                Moves.commit(Change.newBuilder(), arrived.build(), departure).getHeader();
+        Change.Builder change = Change.newBuilder().setHeader(departed);
+        CustomerSummary resident = CustomerSummary.newBuilder()
+                .setResidence(Residence.RESIDENCE_RESIDENT)
+                .setGeneration(2)
+                .build();
+        List<ForeignRecord> records = List.of(new ForeignRecord("br", new Location(2, "br"), resident));
+        CustomerResolver resolver = new CustomerResolver("us", departed, records, INCARNATION, 0, change);
+        resolver.setReconcilingJurisdictions(isSourceReconciling ? Set.of("eu") : Set.of());
+
+        resolver.resolve(false);
+
+        assertThat(change.getHeader().getPlacement().getSettledAttempt()).isEqualTo(isSourceReconciling ? 0 : 2);
+    }
+
+    @Test
+    void copyThatHintActivatesKeepsItsSource() {
+        CustomerHeader prepared = createPreparedHeader();
+        Change.Builder change = Change.newBuilder().setHeader(prepared);
+        List<ForeignRecord> records =
+                List.of(new ForeignRecord("br", new Location(1, "us"), CustomerSummary.getDefaultInstance()));
+        CustomerResolver resolver = new CustomerResolver("us", prepared, records, INCARNATION, 0, change);
+        resolver.setReconcilingJurisdictions(Set.of("eu"));
+
+        assertThat(resolver.resolve(false)).isEqualTo(CustomerResolver.Outcome.ARRIVED);
+
+        assertThat(change.getHeader().getPlacement().getMoveSourcesList())
+                .map(MoveSource::getAttempt, MoveSource::getJurisdiction)
+                .containsExactly(tuple(1, "eu"));
+    }
+
+    @Test
+    void attemptExceedsThoseAbroadThatWrongClockHasRaised() {
+        int foreignAttempt = Floors.forIncarnation(INCARNATION + 50).attempt();
+        CustomerHeader resident = CustomerHeader.newBuilder()
+                .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(resident);
+        List<ForeignRecord> records = List.of(createCopy("eu", foreignAttempt, Residence.RESIDENCE_STAGING));
+
+        new CustomerResolver("us", resident, records, INCARNATION, 0, change).resolve(false);
+
+        assertThat(change.getHeader().getPlacement().getAttempt()).isGreaterThan(foreignAttempt);
+    }
+
+    private static CustomerHeader createPreparedHeader() {
+        return CustomerHeader.newBuilder()
+                .setGeneration(1)
+                .setPlacement(Placement.newBuilder()
+                        .setResidence(Residence.RESIDENCE_PREPARED)
+                        .setHintJurisdiction("eu"))
+                .build();
+    }
+
     private static ForeignRecord createPreparedCopy(String jurisdiction, int attempt) {
+        return createCopy(jurisdiction, attempt, Residence.RESIDENCE_PREPARED);
+    }
+
+    private static ForeignRecord createCopy(String jurisdiction, int attempt, Residence residence) {
         CustomerSummary summary = CustomerSummary.newBuilder()
-                .setResidence(Residence.RESIDENCE_PREPARED)
+                .setResidence(residence)
                 .setGeneration(attempt)
                 .build();
         return new ForeignRecord(jurisdiction, new Location(attempt - 1, "us"), summary);
@@ -210,6 +322,10 @@ class CustomerResolverTest {
 
     /** An empty {@code destination} makes move 1 an erasure. */
     private static Placement resolvePlacement(String destination, ForeignRecord... records) {
+        return resolvePlacement(destination, false, records);
+    }
+
+    private static Placement resolvePlacement(String destination, boolean wasErased, ForeignRecord... records) {
         Move move = Move.newBuilder()
                 .setAttempt(1)
                 .setDestinationJurisdiction(destination)
@@ -217,7 +333,7 @@ class CustomerResolverTest {
         CustomerHeader restored = Moves.commit(Change.newBuilder(), Placement.getDefaultInstance(), move)
                 .getHeader();
         Change.Builder change = Change.newBuilder().setHeader(restored);
-        new CustomerResolver("us", restored, List.of(records), INCARNATION, 0, change).resolve(false);
+        new CustomerResolver("us", restored, List.of(records), INCARNATION, 0, change).resolve(wasErased);
         return change.getHeader().getPlacement();
     }
 }

@@ -29,6 +29,7 @@ class BorderRulesTest {
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.data.mutations: BYTES",
+                        "disk_report_reply.disk_ids: repeated FIXED64",
                         "inventory_reply.customers: repeated MESSAGE",
                         "inventory_reply.customers.moves: repeated MESSAGE",
                         "inventory_reply.customers.other_source_attempts: repeated UINT32",

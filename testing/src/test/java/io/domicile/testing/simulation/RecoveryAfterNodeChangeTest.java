@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.simulation.FaultScript.BR;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,24 +151,71 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
-    @ExpectedToFail("No surviving state names a disk that a known node got after the copies")
     void moveWaitsForLostReplacementDiskThatWasInstalledAfterCopies() {
+        runScript(() -> loseReplacementDiskAndRequireWait(firstNodes.subList(1, Topology.REGION_COUNT), () -> {}));
+    }
+
+    @Test
+    void moveWaitsForLostReplacementDiskOfRestoredNode() {
+        runScript(() -> loseReplacementDiskAndRequireWait(firstNodes, () -> {}));
+    }
+
+    @Test
+    void moveWaitsForLostReplacementDiskWhoseWitnessesAreUnreachable() {
+        runScript(() -> loseReplacementDiskAndRequireWait(
+                firstNodes.subList(1, Topology.REGION_COUNT), this::cutLinksToWitnesses));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No surviving state names a disk that no witness has seen",
+            withExceptions = AssertionError.class)
+    void moveWaitsForLostReplacementDiskThatNoWitnessHasSeen() {
         runScript(() -> {
-            List<Copy> copies = takeCopies(firstNodes.subList(1, Topology.REGION_COUNT));
-            SimulatedNode node = firstNodes.getFirst();
-            node.holdDown(true);
-            node.replaceDevice(true);
-            node.release();
-            script.runForMillis(OBSERVATION_MILLIS);
-            Device lostDevice = node.getDevice();
+            cutLinksToWitnesses();
+            loseReplacementDiskAndRequireWait(firstNodes, () -> {
+                // The network would retransmit the last reports of the lost disk.
+                script.runForMillis(OBSERVATION_MILLIS);
+                script.healLinks();
+            });
+        });
+    }
+
+    @Test
+    void nodeGetsNoPlaceholderIfItsWitnessesAnswerLate() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            cutLinksToWitnesses();
+            Runnable endLoss = restoreCopies(copies, List.of());
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.start();
+            script.runForMillis(3_000);
+            script.healLinks();
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(operator.listReports())
+                    .flatMap(report -> report.status().getHoldersList())
+                    .noneMatch(holder -> holder.getDiskId() == holder.getNodeId());
+        });
+    }
+
+    @Test
+    void lostDiskCausesNoRepeatedPurges() {
+        runScript(() -> {
+            List<Copy> copies = takeCopies(firstNodes);
+            SimulatedNode added = replaceNode(firstNodes.getFirst());
+            Device lostDevice = added.getDevice();
             Runnable endLoss = restoreCopies(copies, List.of());
             lostDevice.retired = false;
             script.recoverJurisdiction(EU, endLoss);
+            script.waitUntil(() -> script.countLedGroups(added) > FaultScript.PARTITION_COUNT);
+            script.runForMillis(OBSERVATION_MILLIS);
+            long purgeCount = script.getCounter(added, "purges");
 
-            int attempt = script.startMove(EU, US);
             script.runForMillis(OBSERVATION_MILLIS);
 
-            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            assertThat(script.getCounter(added, "purges")).isEqualTo(purgeCount);
         });
     }
 
@@ -361,6 +409,43 @@ class RecoveryAfterNodeChangeTest {
 
             assertThat(obstacles).containsOnly("its replaced disk %016x to be retired".formatted(replacedDiskId));
         });
+    }
+
+    private void cutLinksToWitnesses() {
+        List<Machine> witnesses = List.of(script.getNode(US, 0).machine, script.getNode(BR, 1).machine);
+        script.cutLinks((from, to) -> from == firstNodes.getFirst().machine && witnesses.contains(to));
+    }
+
+    /** Gives the first node a new disk after the copies, and loses that disk without destroying it. */
+    private void loseReplacementDiskAndRequireWait(List<SimulatedNode> copiedNodes, Runnable beforeRestore) {
+        List<Copy> copies = takeCopies(copiedNodes);
+        SimulatedNode node = firstNodes.getFirst();
+        Device firstDevice = node.getDevice();
+        boolean restoresFirstDevice = copiedNodes.contains(node);
+        node.holdDown(true);
+        node.replaceDevice(!restoresFirstDevice);
+        node.release();
+        script.runForMillis(OBSERVATION_MILLIS);
+        Device lostDevice = node.getDevice();
+        node.holdDown(true);
+        if (restoresFirstDevice) {
+            node.reinstallDevice(firstDevice);
+        } else {
+            node.replaceDevice(false);
+        }
+        node.release();
+        beforeRestore.run();
+        Runnable endLoss = restoreCopies(copies, List.of());
+        lostDevice.retired = false;
+        script.recoverJurisdiction(EU, endLoss);
+
+        int attempt = script.startMove(EU, US);
+        script.runForMillis(OBSERVATION_MILLIS);
+
+        assertThat(lostDevice.containsMarker(script.customer)).isTrue();
+        assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+        lostDevice.retired = true;
+        script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
     }
 
     private void runScript(Runnable steps) {
