@@ -4,6 +4,8 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
@@ -16,6 +18,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks the memberships and the releases in the entries that replicas append, and that data leaves with its replica. */
 final class MembershipChecker {
@@ -116,8 +119,16 @@ final class MembershipChecker {
                 .findFirst()
                 .orElseThrow();
         cluster.environment.trace(TraceLevel.EVENTS, () -> release + " of " + device);
+        // A recovery's id for an unlisted replica is above that of a successor which only the restored catalog had.
+        boolean isUnlistedId = IntStream.rangeClosed(1, Limits.MAX_INCARNATION)
+                .anyMatch(incarnation -> MapRanges.getUnlistedReplicaId(incarnation) == release.replicaId);
         boolean hasReturned = cluster.maps.listReplicaIds(release.partition, release.nodeId).stream()
-                .anyMatch(id -> id > release.replicaId);
+                        .anyMatch(id -> id > release.replicaId)
+                || (isUnlistedId
+                        && cluster.maps
+                                .getTopology()
+                                .listPartitions(release.nodeId)
+                                .contains(release.partition));
         for (Customer customer : customers) {
             if (getPartition(customer) != release.partition) {
                 continue;
