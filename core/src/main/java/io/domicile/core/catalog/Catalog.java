@@ -3,8 +3,10 @@ package io.domicile.core.catalog;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.wire.NodeReport;
@@ -43,8 +45,18 @@ public final class Catalog {
      * The version of the stored map, and the condition for replacing it. Both are 0 before the first change.
      *
      * @param recordVersion the store's version of the record that holds {@code mapVersion}
+     * @param minMapVersion the first version of the incarnation that has last recovered the catalog, or 0
      */
-    record Revision(long mapVersion, long recordVersion) {}
+    record Revision(long mapVersion, long recordVersion, long minMapVersion) {}
+
+    /** The balancer has yet to publish the first map after a recovery. The edit had no effect, and can be repeated. */
+    public static final class UnpublishedMapException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnpublishedMapException() {
+            super("the first map after 'region recover' is not published yet");
+        }
+    }
 
     private record Snapshot(Topology topology, Revision revision) {}
 
@@ -66,6 +78,10 @@ public final class Catalog {
     public CompletableFuture<Topology> updateMap(
             Topology known, String jurisdiction, Function<Topology, Jurisdiction> edit) {
         return readSnapshot(known).thenCompose(snapshot -> {
+            if (snapshot.revision().mapVersion() < snapshot.revision().minMapVersion()) {
+                // The edit would reuse the version and the ids of a lost map.
+                throw new UnpublishedMapException();
+            }
             Topology current = snapshot.topology();
             Jurisdiction edited = edit.apply(current);
             if (!edited.name().equals(jurisdiction)) {
@@ -103,7 +119,7 @@ public final class Catalog {
         return execute(
                         createPut(REPORT_PREFIX + report.getNodeId(), report.toByteString()),
                         createOperation(OperationType.OPERATION_TYPE_GET, VERSION_KEY))
-                .thenApply(result -> parseRevision(result.getResults(1)));
+                .thenApply(result -> parseRevision(result.getResults(1), result.getVersion()));
     }
 
     CompletableFuture<TransactionResult> deleteReport(int nodeId) {
@@ -128,7 +144,7 @@ public final class Catalog {
                     OperationResult map = result.getResults(1);
                     return new Snapshot(
                             map.getVersion() == 0 ? known : known.withJurisdiction(decodeMap(map.getValue())),
-                            parseRevision(result.getResults(0)));
+                            parseRevision(result.getResults(0), result.getVersion()));
                 });
     }
 
@@ -161,10 +177,11 @@ public final class Catalog {
         return createOperation(OperationType.OPERATION_TYPE_PUT, key).setValue(value);
     }
 
-    private static Revision parseRevision(OperationResult result) {
+    private static Revision parseRevision(OperationResult result, long catalogVersion) {
         long mapVersion =
                 result.getVersion() == 0 ? 0 : Long.parseLong(result.getValue().toStringUtf8());
-        return new Revision(mapVersion, result.getVersion());
+        return new Revision(
+                mapVersion, result.getVersion(), MapRanges.getFirstVersion(Floors.getIncarnation(catalogVersion)));
     }
 
     private static NodeReport parseReport(StoredRecord stored) {

@@ -133,11 +133,12 @@ public final class CatalogAgent {
         ClusterView view = monitor.observe(map, reports, getNowMillis());
         logNewDeadNodes(topology, view);
         // Clients and other jurisdictions may hold maps that this one lost, and would ignore lower versions.
-        long minVersion = MapRanges.getFirstVersion(incarnation);
+        // The round can have begun before the recovery, so only the revision is certain to show it.
+        long minVersion = Math.max(MapRanges.getFirstVersion(incarnation), revision.minMapVersion());
         Jurisdiction next = map.version() < minVersion
                 ? new MapDraft(topology, map).build(minVersion)
                 : Balancer.planMap(topology, map, view, settings);
-        if (next.version() > map.version()) {
+        if (next.version() > map.version() || revision.mapVersion() < revision.minMapVersion()) {
             return catalog.writeMap(next, revision).thenCompose(result -> host.installMap(next));
         }
         return findObsoleteReport(map, reports)

@@ -209,6 +209,10 @@ final class Reconciliation {
             return;
         }
         NavigableSet<Digest> digests = new TreeSet<>(listedSequences.keySet());
+        if (first.isCatalog()) {
+            // Its version tells the editors of the map about this recovery, even if none of its records has survived.
+            digests.add(first);
+        }
         digests.addAll(complete.listDigests());
         digests.addAll(erasures.foreign().subSet(first, true, complete.getLast(), true));
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));

@@ -33,9 +33,14 @@ public record Floors(long version, long epoch, int attempt) {
                 incarnation * ATTEMPTS_PER_INCARNATION);
     }
 
+    /** Returns the incarnation whose recovery has last raised {@code version}, or 0. */
+    public static int getIncarnation(long version) {
+        return (int) (version / VERSIONS_PER_INCARNATION);
+    }
+
     /** Returns whether a recovery has raised the version between the two values. */
     public static boolean spansRecovery(long version, long laterVersion) {
-        return version / VERSIONS_PER_INCARNATION != laterVersion / VERSIONS_PER_INCARNATION;
+        return getIncarnation(version) != getIncarnation(laterVersion);
     }
 
     /**

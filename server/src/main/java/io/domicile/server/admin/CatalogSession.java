@@ -65,7 +65,10 @@ final class CatalogSession {
             try {
                 return request.get().join();
             } catch (CompletionException e) {
-                if (!(e.getCause() instanceof DomicileException failure)
+                Throwable cause = e.getCause() instanceof Catalog.UnpublishedMapException unpublished
+                        ? new DomicileException(ErrorCode.UNAVAILABLE, String.valueOf(unpublished.getMessage()))
+                        : e.getCause();
+                if (!(cause instanceof DomicileException failure)
                         || !(failure.isRetryable() || failure.getCode() == ErrorCode.CONDITION_FAILED)) {
                     throw e;
                 }

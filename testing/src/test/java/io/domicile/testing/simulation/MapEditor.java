@@ -3,7 +3,6 @@ package io.domicile.testing.simulation;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.NodeMonitor;
-import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
@@ -62,18 +61,12 @@ final class MapEditor {
 
     private void scheduleRound() {
         cluster.environment.events.scheduleMillis(cluster.scenario.membership().agentTickMillis(), () -> {
-            if (edits.isEmpty() || isRecoveryRunning()) {
+            if (edits.isEmpty()) {
                 scheduleRound();
             } else {
                 machine.runTask(this::runRound);
             }
         });
-    }
-
-    /** {@code region recover} returns once the catalog has published the first map of the new incarnation. */
-    private boolean isRecoveryRunning() {
-        return cluster.monitor.allowsSequenceGaps(jurisdiction)
-                && cluster.maps.getMap(jurisdiction).version() < MapRanges.getFirstVersion(1);
     }
 
     private void runRound() {
@@ -93,7 +86,8 @@ final class MapEditor {
             if (error == null) {
                 edits.removeIf(edit -> accepted.stream().anyMatch(each -> each == edit));
                 cluster.maps.observeMap(topology.jurisdictions().get(jurisdiction));
-            } else if (!(error.getCause() instanceof SimulatedCatalogStore.RequestException)) {
+            } else if (!(error.getCause() instanceof SimulatedCatalogStore.RequestException
+                    || error.getCause() instanceof Catalog.UnpublishedMapException)) {
                 throw new AssertionError("an edit of the map fails with " + error, error);
             }
             if (error == null && !accepted.isEmpty() && !edits.isEmpty()) {

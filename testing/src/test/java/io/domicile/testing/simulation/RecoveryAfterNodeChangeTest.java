@@ -383,6 +383,21 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    void editThatWaitsForRecoveryUsesNumbersOfNewIncarnation() {
+        runScript(() -> {
+            Runnable endLoss = restoreCopies(takeCopies(firstNodes), List.of());
+            script.cluster.getRecoveryOperator(EU).start();
+
+            SimulatedNode added = addNode(0);
+
+            Topology.Jurisdiction map = script.cluster.maps.getMap(EU);
+            assertThat(map.version()).isGreaterThan(MapRanges.getFirstVersion(1));
+            assertThat(added.nodeId % 1_000_000).isEqualTo(MapRanges.getFirstNodeOffset(map));
+            recoverAndExpectValue(endLoss, "old");
+        });
+    }
+
+    @Test
     void drainNamesReplacedDisk() {
         runScript(() -> {
             SimulatedNode node = firstNodes.getFirst();
