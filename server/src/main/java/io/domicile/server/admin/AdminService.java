@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +25,6 @@ import org.slf4j.LoggerFactory;
 
 /** Checks, audits and executes the requests of operators, each on a virtual thread. Thread-safe. */
 public final class AdminService {
-    private static final long AUDIT_TIMEOUT_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
 
     private final String jurisdiction;
@@ -83,7 +81,6 @@ public final class AdminService {
             return runRequest(caller, request);
         }
         AuditLog.RecordedOrder recorded = auditLog.recordOrder(caller, AuditLog.Protocol.HTTP, order)
-                .orTimeout(AUDIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     throw new DomicileException(ErrorCode.UNAVAILABLE, AuditLog.FAILURE_DETAIL);
                 })

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class AuditLog implements AutoCloseable {
 
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_WAITING_LINES = 10_000;
+
+    /** Without it, an abandoned order would run when a hung disk resumes. */
+    private static final long ORDER_TIMEOUT_SECONDS = 5;
 
     /** The sync of a growing file commits the file system's journal, which delays the commits of the node's logs. */
     private static final long MIN_SYNC_INTERVAL_NANOS = 25_000_000;
@@ -112,7 +116,7 @@ public final class AuditLog implements AutoCloseable {
                 + " is not writable; give it to the node's user, and under systemd put it below /var/log/domicile or add it to ReadWritePaths";
     }
 
-    /** The future fails if the order is not durable. The caller must then refuse it. */
+    /** The future fails if the order is not durable within 5 s. The caller must then refuse it. */
     @SuppressWarnings("FutureReturnValueIgnored") // A lost result is counted and logged.
     public CompletableFuture<RecordedOrder> recordOrder(Identity user, Protocol protocol, Order order) {
         String id = UUID.randomUUID().toString();
@@ -127,6 +131,7 @@ public final class AuditLog implements AutoCloseable {
                 protocol.name().toLowerCase(Locale.ROOT),
                 order);
         return appendLine(line)
+                .orTimeout(ORDER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenApply(durable -> (outcome, moveId) ->
                         appendLine(new ResultLine(FORMAT_VERSION, Instant.now().toString(), id, outcome, moveId)));
     }
