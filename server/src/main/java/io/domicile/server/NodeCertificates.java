@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ final class NodeCertificates implements Signer {
         caFiles = new HashMap<>(config.foreignCaFiles());
         caFiles.put(identity.jurisdiction(), config.caFile());
         lastFileContents = readFileContents();
-        current = loadSnapshot();
+        current = loadSnapshot(Instant.now());
         tls = current.tls();
     }
 
@@ -79,13 +80,15 @@ final class NodeCertificates implements Signer {
     }
 
     /** Adopts the files if they have changed and are valid together. It blocks. */
-    synchronized void reloadChangedFiles() {
+    synchronized void reloadChangedFiles(Instant now) {
         List<Optional<ByteString>> contents = readFileContents();
-        if (contents.equals(lastFileContents)) {
+        boolean hasChanged = !contents.equals(lastFileContents);
+        // Rejected files are tried again, because a certificate can become valid without a change.
+        if (!hasChanged && !hasRejectedFiles) {
             return;
         }
         try {
-            Snapshot renewed = loadSnapshot();
+            Snapshot renewed = loadSnapshot(now);
             // Loading reads each file several times, so a concurrent change could have bypassed the checks.
             if (!contents.equals(readFileContents())) {
                 return;
@@ -97,7 +100,11 @@ final class NodeCertificates implements Signer {
             LOG.info("Reloaded the certificate files; expiries: {}", renewed.expiries());
         } catch (IOException | RuntimeException e) {
             hasRejectedFiles = true;
-            LOG.error("The changed certificate files are invalid, so the previous ones stay in use: {}", e.toString());
+            if (hasChanged) {
+                LOG.error(
+                        "The changed certificate files are invalid, so the previous ones stay in use: {}",
+                        e.toString());
+            }
         }
         lastFileContents = contents;
     }
@@ -122,10 +129,10 @@ final class NodeCertificates implements Signer {
         return Credentials.readFileContents(files);
     }
 
-    private Snapshot loadSnapshot() throws IOException {
+    private Snapshot loadSnapshot(Instant now) throws IOException {
         Credential credential = Credential.read(config.certFile(), config.keyFile());
         Credentials credentials = Credentials.load(config.caFile(), config.certFile(), config.keyFile());
-        checkCertificate(credential.certificate(), credentials.identity());
+        checkCertificate(credential.certificate(), credentials.identity(), now);
         Map<String, Instant> expiries = new TreeMap<>();
         expiries.put("node", credential.certificate().getNotAfter().toInstant());
         caFiles.forEach((jurisdiction, file) -> {
@@ -144,12 +151,12 @@ final class NodeCertificates implements Signer {
         return new Snapshot(credential, contexts, expiries);
     }
 
-    private void checkCertificate(X509Certificate certificate, Identity actual) {
+    private void checkCertificate(X509Certificate certificate, Identity actual, Instant now) {
         if (!actual.equals(identity)) {
             throw new IllegalArgumentException(config.certFile() + " is for " + actual + ", not " + identity);
         }
         try {
-            certificate.checkValidity();
+            certificate.checkValidity(Date.from(now));
         } catch (CertificateException e) {
             throw new IllegalArgumentException(config.certFile() + " is not valid now: " + e.getMessage(), e);
         }

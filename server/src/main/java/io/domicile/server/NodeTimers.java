@@ -101,7 +101,7 @@ final class NodeTimers implements AutoCloseable {
 
     private void checkCertificates() {
         NodeCertificates certificates = setup.certificates;
-        certificates.reloadChangedFiles();
+        certificates.reloadChangedFiles(Instant.now());
         certificates.warnBeforeExpiry(Instant.now());
         metrics.setCertificateState(certificates.getExpiries(), certificates.hasRejectedFiles());
     }

@@ -25,18 +25,34 @@ class NodeCertificatesTest extends ClusterFixture {
         ByteString original = readCertificateBytes();
 
         Files.copy(cluster.getFile("eu-2-0.pem"), cluster.getFile("eu-1-0.pem"), StandardCopyOption.REPLACE_EXISTING);
-        certificates.reloadChangedFiles();
+        certificates.reloadChangedFiles(Instant.now());
         assertThat(certificates.hasRejectedFiles()).isTrue();
         Files.delete(cluster.getFile("eu-1-0.key"));
-        certificates.reloadChangedFiles();
+        certificates.reloadChangedFiles(Instant.now());
         assertThat(certificates.sign(ByteString.EMPTY).getCertificate()).isEqualTo(original);
 
         cluster.issueNodeCertificate("eu-1-0", Duration.ofDays(90));
-        certificates.reloadChangedFiles();
+        certificates.reloadChangedFiles(Instant.now());
         assertThat(certificates.hasRejectedFiles()).isFalse();
         assertThat(certificates.sign(ByteString.EMPTY).getCertificate())
                 .isEqualTo(readCertificateBytes())
                 .isNotEqualTo(original);
+    }
+
+    @Test
+    void adoptsARejectedCertificateOnceItIsValid() throws IOException, CertificateEncodingException {
+        NodeCertificates certificates = new NodeSetup(nodes.createConfig("eu-1-0")).certificates;
+        cluster.issueNodeCertificate("eu-1-0", Duration.ofDays(90));
+        Instant notBefore = PemFiles.readCertificate(cluster.getFile("eu-1-0.pem"))
+                .getNotBefore()
+                .toInstant();
+        certificates.reloadChangedFiles(notBefore.minusSeconds(1));
+        assertThat(certificates.hasRejectedFiles()).isTrue();
+
+        certificates.reloadChangedFiles(notBefore);
+
+        assertThat(certificates.hasRejectedFiles()).isFalse();
+        assertThat(certificates.sign(ByteString.EMPTY).getCertificate()).isEqualTo(readCertificateBytes());
     }
 
     @Test
