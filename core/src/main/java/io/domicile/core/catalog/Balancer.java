@@ -50,7 +50,9 @@ public final class Balancer {
         // Repairs come first, since a partition has only one move at a time.
         for (boolean sourceIsLive : List.of(false, true)) {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
-                balancer.evacuateNodes(region, sourceIsLive);
+                // A move without a quorum occupies a slot of its target until the quorum returns.
+                balancer.evacuateNodes(region, sourceIsLive, true);
+                balancer.evacuateNodes(region, sourceIsLive, false);
             }
         }
         for (int region = 0; region < Topology.REGION_COUNT && view.observedMillis() >= MIN_OBSERVED_MILLIS; region++) {
@@ -70,15 +72,17 @@ public final class Balancer {
         }
     }
 
-    /** Moves replicas off the nodes that are leaving, either off the live ones or off the others. */
-    private void evacuateNodes(int region, boolean sourceIsLive) {
+    /** Moves replicas off the leaving nodes that match {@code sourceIsLive}, in the partitions that match {@code isServing}. */
+    private void evacuateNodes(int region, boolean sourceIsLive, boolean isServing) {
         List<Node> sources = draft.getRegion(region).nodes().stream()
                 .filter(node -> isLeaving(node) && view.isLive(node.id()) == sourceIsLive)
                 .toList();
         for (Node source : sources) {
             // A node that is down sends nothing, so only the targets limit its replacement.
             for (int partition : List.copyOf(loads.getPartitions(source.id()))) {
-                if (isBlocked(partition) || (sourceIsLive && isBusy(source.id()))) {
+                if (isBlocked(partition)
+                        || (sourceIsLive && isBusy(source.id()))
+                        || view.isServing(partition) != isServing) {
                     continue;
                 }
                 List<Move> moves = listTargets(region).stream()

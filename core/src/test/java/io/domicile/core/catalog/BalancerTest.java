@@ -2,10 +2,13 @@ package io.domicile.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Node;
 import io.domicile.protocol.Topology.NodeState;
+import io.domicile.protocol.wire.NodeReport;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -225,6 +228,31 @@ class BalancerTest {
         cluster.runSeconds(1);
 
         assertThat(cluster.getMap().replicas().getFirst().getLast().region()).isEqualTo(2);
+    }
+
+    @Example
+    void repairsServingPartitionsBeforeThoseWithoutQuorum() {
+        ModelCluster cluster = new ModelCluster(2, 1, 7, 1);
+        Node dead = cluster.getNode("eu-0-0");
+        Node target = cluster.getNode("eu-0-1");
+        NodeReport.Builder report =
+                NodeReport.newBuilder().setNodeId(cluster.getNode("eu-2-0").id());
+        List<Integer> servingPartitions = List.of(4, 6);
+        for (int partition : cluster.topology.listPartitions(dead.id())) {
+            report.addReplicasBuilder().setPartition(partition).setLagging(!servingPartitions.contains(partition));
+        }
+        ClusterView view = new ClusterView(
+                Set.of(target.id(), report.getNodeId()),
+                Set.of(dead.id()),
+                Set.of(),
+                List.of(report.build()),
+                Map.of(),
+                0);
+
+        Topology planned = cluster.topology.withJurisdiction(
+                Balancer.planMap(cluster.topology, cluster.getMap(), view, ModelCluster.SETTINGS));
+
+        assertThat(planned.listPartitions(target.id())).containsExactly(1, 3, 4, 5, 6, 7);
     }
 
     @Example
