@@ -8,8 +8,8 @@ left the destination and returned.
 **Cause.** Every lower epoch counted as a repeat, and only the current jurisdiction was compared.
 
 **Fix.** A move keeps the epoch at which it started. The destination reports the attempt that brought the customer, which
-must be the departure. A move that version 0.2.0 started, or a recovery reconstructed, has no such epoch, so every lower one
-still repeats it.
+must be the departure. A move that version 0.2.0 started, or a recovery reconstructed, has no such epoch; see
+`bug-move-without-start-epoch.md`.
 
 **Tests.** `RetryTest.moveWithAnEpochFromBeforeTheDepartureIsNoRepeat` and
 `moveIsNoRepeatAfterTheCustomerHasReturnedToItsDestination`.

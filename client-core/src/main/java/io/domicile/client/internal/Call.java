@@ -59,7 +59,7 @@ public abstract class Call {
     private int requestBytes;
     private ByteString issuer = ByteString.EMPTY;
 
-    /** The fields of a re-home or a move that only an attempt with a placement version carries; otherwise null. */
+    /** The fields of a placement command that only an attempt with a placement version carries; otherwise null. */
     private Request.@Nullable Builder placementFields;
 
     /** The shard that an operator request addresses; null for a customer request. */
@@ -184,7 +184,9 @@ public abstract class Call {
         isWrite = request.isWrite();
         canChangeState = request.canChangeState();
         validationFailure = RequestValidator.validate(request);
-        boolean isPlacementCommand = command == Request.CommandCase.REHOME || command == Request.CommandCase.START_MOVE;
+        boolean isPlacementCommand = command == Request.CommandCase.REHOME
+                || command == Request.CommandCase.START_MOVE
+                || command == Request.CommandCase.CREATE_CUSTOMER;
         placementFields = isPlacementCommand ? Request.newBuilder() : null;
         if (placementFields != null
                 && !request.toMessage().getIdempotencyKeyDigest().isEmpty()) {

@@ -43,6 +43,15 @@ public final class Moves {
         return move.getState() == MoveState.MOVE_STATE_ERASING || move.getState() == MoveState.MOVE_STATE_DONE;
     }
 
+    /** Returns whether the customer is known to have had {@code epoch} when the committed {@code move} started. */
+    public static boolean hasStartEpoch(Move move, long epoch) {
+        if (move.getStartEpoch() != 0) {
+            return epoch == move.getStartEpoch();
+        }
+        // During a move only the commit raises the epoch, but a recovery derives it from the destination's.
+        return move.getIncarnation() == 0 && epoch == move.getEpoch() - 1;
+    }
+
     public static @Nullable Move find(Placement placement, int attempt) {
         for (Move move : placement.getMovesList()) {
             if (move.getAttempt() == attempt) {

@@ -87,7 +87,7 @@ public final class BorderInbox {
         this.border = border;
         this.driver = driver;
         this.locator = locator;
-        destination = new Destination(counters, border);
+        destination = new Destination(clock, counters, border);
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
         retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);

@@ -7,6 +7,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Decision;
@@ -23,10 +24,12 @@ import io.domicile.protocol.wire.Residence;
  * Staged records have the attempt as their generation, so the header's generation fences late messages.
  */
 final class Destination {
+    private final LocalClock clock;
     private final Counters counters;
     private final Border border;
 
-    Destination(Counters counters, Border border) {
+    Destination(LocalClock clock, Counters counters, Border border) {
+        this.clock = clock;
         this.counters = counters;
         this.border = border;
     }
@@ -78,7 +81,8 @@ final class Destination {
                     .clearHintJurisdiction()
                     .clearStream()
                     .clearNextChunk();
-            Floors.forIncarnation(decision.getIncarnation()).raiseCounters(change.getHeaderBuilder(), placement);
+            Floors.forIncarnation(decision.getIncarnation())
+                    .raiseCounters(change.getHeaderBuilder(), placement, clock.getWallMillis());
         } else if (placement.getAttempt() < attempt) {
             // The source commits only after this jurisdiction has prepared, so no correct source sends this.
             return;

@@ -146,6 +146,8 @@ public final class CommandExecutor {
                 return false;
             }
             answerAbsent(customer, request, responses.bindCall(responder, request.getCallId()));
+        } else if (PlacementCommands.withholdsKey(request)) {
+            responses.sendResponse(responder, request.getCallId(), PlacementCommands.requestKey());
         } else if (request.hasRestoreRecords() && store.isCustomerDamaged(customer.getDigest())) {
             // It waits until every other replica has said whether it can repair the customer.
             return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);

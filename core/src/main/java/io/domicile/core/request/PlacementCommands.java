@@ -14,6 +14,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
@@ -87,6 +88,25 @@ final class PlacementCommands {
         Response.Builder refusal = Failures.create(
                 FailureCode.FAILURE_CODE_MOVING, "the request does not name the customer's current placement version");
         refusal.getFailureBuilder().setPlacementVersion(version);
+        return refusal;
+    }
+
+    /** Returns whether {@code view} is a creation whose client waits for {@link #requestKey} before it sends the key. */
+    static boolean withholdsKey(RequestView view) {
+        if (view.getCommandCase() != Request.CommandCase.CREATE_CUSTOMER) {
+            return false;
+        }
+        Request request = view.toMessage();
+        return !request.getIdempotencyKeyDigest().isEmpty()
+                && request.getIdempotencyKey().isEmpty()
+                && request.getExpectedPlacementVersion() == 0;
+    }
+
+    /** Returns the refusal that confirms that the customer of a creation is new or resident. */
+    static Response.Builder requestKey() {
+        Response.Builder refusal =
+                Failures.create(FailureCode.FAILURE_CODE_MOVING, "the creation lacks its idempotency key");
+        refusal.getFailureBuilder().setPlacementVersion(1);
         return refusal;
     }
 
@@ -251,11 +271,9 @@ final class PlacementCommands {
         if (move == null || !Moves.isCommitted(move) || !isSameMove(move, command)) {
             return null;
         }
-        // A repeat names an epoch that the customer had between the start and the commit, which has raised it.
         boolean isNew = !Requests.isErase(request)
                 && namesEpoch(request)
-                && (Long.compareUnsigned(command.getExpectedEpoch(), move.getEpoch()) >= 0
-                        || Long.compareUnsigned(command.getExpectedEpoch(), move.getStartEpoch()) < 0);
+                && !Moves.hasStartEpoch(move, command.getExpectedEpoch());
         return isNew ? null : describeMove(customer, move);
     }
 

@@ -382,8 +382,16 @@ public final class RequestHandler {
             if (overloaded) {
                 sendResponse(Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many requests are waiting"));
             } else if (residence == Residence.RESIDENCE_FROZEN || residence == Residence.RESIDENCE_PREPARED) {
-                sendResponse(Failures.create(
-                        FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions"));
+                Response.Builder refusal = Failures.create(
+                        FailureCode.FAILURE_CODE_MOVING, "the customer is moving between jurisdictions");
+                if (residence == Residence.RESIDENCE_PREPARED
+                        && request.getCommandCase() == Request.CommandCase.LOCATE) {
+                    // Only the source knows whether it has committed the move.
+                    refusal.getFailureBuilder()
+                            .setHintJurisdiction(header.getPlacement().getHintJurisdiction())
+                            .setHintEpoch(header.getPlacement().getEpoch());
+                }
+                sendResponse(refusal);
             } else {
                 sendResponse(Failures.createUnavailable("the customer's home has no confirmed leader"));
             }

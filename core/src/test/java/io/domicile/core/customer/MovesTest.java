@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MovesTest {
@@ -32,6 +33,24 @@ class MovesTest {
         assertThat(header.getPlacement().getMovesList())
                 .extracting(Move::getAttempt)
                 .startsWith(1, 5);
+    }
+
+    @Test
+    void moveWithoutStoredStartEpochStartedOneEpochBeforeItsCommit() {
+        Placement placement = Placement.newBuilder().setEpoch(3).build();
+        Move begun = Move.newBuilder()
+                .setAttempt(1)
+                .setDestinationJurisdiction("us")
+                .setEpoch(3)
+                .build();
+
+        Move committed = Moves.commit(Change.newBuilder(), placement, begun)
+                .getHeader()
+                .getPlacement()
+                .getMoves(0);
+
+        assertThat(LongStream.rangeClosed(0, 5).filter(epoch -> Moves.hasStartEpoch(committed, epoch)))
+                .containsExactly(3L);
     }
 
     private static CustomerHeader putMove(Placement placement, int attempt, MoveState state) {

@@ -38,6 +38,19 @@ class LocateTest {
     }
 
     @Test
+    void destinationWithPreparedCopyNamesTheSourceThatIsDown() {
+        FaultScript.run(script -> {
+            script.startMove(EU, US);
+            RegionRecoveryTest.waitUntilPrepared(script, US);
+            stopRegions(script, EU, 3);
+
+            assertThat(locateCustomer(script, US).getFailure())
+                    .extracting(Failure::getCode, Failure::getHintJurisdiction, Failure::getHintEpoch)
+                    .containsExactly(FailureCode.FAILURE_CODE_MOVING, "eu", 1L);
+        });
+    }
+
+    @Test
     void onlyTheIssuerDeniesThatACustomerExists() {
         FaultScript.runWithoutCustomer(script -> {
             assertThat(locateCustomer(script, US).getFailure().getCode())

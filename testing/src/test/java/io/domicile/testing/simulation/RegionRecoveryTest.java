@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,57 @@ class RegionRecoveryTest {
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
             assertThat(script.read(US, "key")).isEqualTo("newer");
             assertThat(writeForVersion(script, US)).isGreaterThan(10_000_000_000_000L);
+        });
+    }
+
+    /** The two runs stand for two recoveries from the same copies, with no record of the first one. */
+    @Test
+    void repeatedIncarnationActivatesPreparedCopyAboveVersionsOfItsFirstUse() {
+        List<Long> versions = new ArrayList<>();
+        for (int outageMillis : List.of(0, OBSERVATION_MILLIS)) {
+            FaultScript.run(script -> {
+                List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+                script.write(EU, "key", "newer");
+                int attempt = script.startMove(EU, US);
+                waitUntilPrepared(script, US);
+                Runnable endLoss = restoreSnapshots(script, snapshots, true);
+                script.runForMillis(outageMillis);
+
+                script.recoverJurisdiction(EU, endLoss);
+
+                script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+                versions.add(writeForVersion(script, US));
+            });
+        }
+
+        assertThat(versions.getLast()).isGreaterThan(versions.getFirst());
+    }
+
+    @Test
+    void reconstructedMoveAnswersNoMoveWithAnEarlierOrLaterEpoch() {
+        FaultScript.run(script -> {
+            script.call(EU, script.createRehome(1));
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script);
+            script.getNode(EU, 2).holdDown(true);
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            script.write(US, "key", "spent");
+            assertThat(script.call(US, script.createRehome(1)).getPlacement().getEpoch())
+                    .isEqualTo(4);
+            Runnable endLoss = restoreSnapshots(script, snapshots, true);
+            script.getNode(EU, 2).release();
+            script.recoverJurisdiction(EU, endLoss);
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+
+            for (long epoch : List.of(1L, 3L, 4L)) {
+                StartMove.Builder move =
+                        StartMove.newBuilder().setDestinationJurisdiction("us").setExpectedEpoch(epoch);
+                Response response = script.call(
+                        EU, script.customer.createRequest().setStartMove(move).build());
+                assertThat(response.getFailure().getCode())
+                        .as("the answer for epoch %d, of type %s", epoch, response.getResultCase())
+                        .isEqualTo(FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            }
         });
     }
 
@@ -576,6 +628,12 @@ class RegionRecoveryTest {
 
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
+    }
+
+    static void waitUntilPrepared(FaultScript script, int destination) {
+        PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+        script.waitUntil(() -> tracker.getLatestHeader(destination) != null
+                && tracker.getLatestHeader(destination).getPlacement().getResidence() == Residence.RESIDENCE_PREPARED);
     }
 
     private static void restartNodes(FaultScript script) {

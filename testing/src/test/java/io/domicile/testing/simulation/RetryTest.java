@@ -136,6 +136,18 @@ class RetryTest {
         });
     }
 
+    /** The key has the customer's marker, so the residency check fails the script if the issuer receives it. */
+    @Test
+    void repeatedCreationWithholdsItsKeyFromTheIssuerAfterAMove() {
+        FaultScript.runWithoutCustomer(script -> {
+            Request creation = keys.addKey(script.createCustomer(0));
+            Response first = script.call(EU, creation);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.call(EU, creation).getPlacement()).isEqualTo(first.getPlacement());
+        });
+    }
+
     @Test
     void moveWithAnEpochFromBeforeTheDepartureIsNoRepeat() {
         FaultScript.run(script -> {
