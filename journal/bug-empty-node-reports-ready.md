@@ -12,4 +12,4 @@ every check.
 ready only after it has received the map of a peer.
 
 **Tests.** `ShardReportsTest.reportsANodeThatHasNotOpenedItsReplicasAsRecovering`,
-`MembershipTest.aNewNodeIsNotReadyBeforeItHasTheMapOfAPeer`.
+`MembershipTest.aNewNodeIsNotReadyBeforeItHasTheMapsOfEnoughPeers`.

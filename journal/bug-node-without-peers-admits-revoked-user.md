@@ -10,8 +10,7 @@ client has the certificate of the node.
 
 **Fix.** Until it has a peer's map and has closed the connections of revoked users, a node is not ready, and refuses all
 requests of users on both ports, except those for status, metrics and the orders of `region recover`. It repeats the exchange
-about three times a second. The first peer that answers suffices, so two nodes that both lack a revocation admit the user
-until they reach one that has it.
+about three times a second. At first any peer that answered sufficed; see `bug-two-nodes-lack-revocation.md`.
 
 **Tests.** `RevocationTest.aNodeThatHasReachedNoPeerRefusesCustomerRequestsOnBothPorts`.
 

@@ -71,9 +71,11 @@ final class OperatorCommands {
                     < request.getGetTopology().getMinVersion()) {
                 return Response.newBuilder().setTopologyJson("");
             }
+            Topology topology = request.getGetTopology().getAcceptsFormerNames()
+                    ? localShard.getTopology()
+                    : localShard.getTopology().withoutFormerNames();
             return Response.newBuilder()
-                    .setTopologyJson(
-                            MAPPER.valueToTree(localShard.getTopology()).toString());
+                    .setTopologyJson(MAPPER.valueToTree(topology).toString());
         }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();

@@ -235,6 +235,16 @@ public final class Shard {
         return components.heartbeats.isIsolated();
     }
 
+    /** Returns whether a replica of any group is trusted. */
+    public boolean hasTrustedReplica() {
+        for (RaftGroup group : components.partitions.getGroups()) {
+            if (!group.isRecovering()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isBusy() {
         return components.health.isBusy();
     }

@@ -5,6 +5,9 @@ package io.domicile.protocol;
  * versions, replica ids and node ids.
  */
 public final class MapRanges {
+    /** How many incarnations a map may claim that no disk remembers. Each one is used up for all jurisdictions. */
+    public static final int MAX_LOST_INCARNATIONS = 50;
+
     private static final long VERSIONS_PER_INCARNATION = 1_000_000_000;
     private static final int REPLICA_IDS_PER_INCARNATION = 1_000_000;
     private static final int NODE_IDS_PER_INCARNATION = 1_000;
@@ -32,6 +35,11 @@ public final class MapRanges {
     /** Returns the lowest offset in the jurisdiction's range of ids that a node can get in {@code map} or a later version. */
     public static int getFirstNodeOffset(Topology.Jurisdiction map) {
         return getIncarnation(map.version()) * NODE_IDS_PER_INCARNATION;
+    }
+
+    /** Returns whether {@code map} is at most {@link #MAX_LOST_INCARNATIONS} above the disks' {@code highestIncarnation}. */
+    public static boolean hasPlausibleVersion(Topology.Jurisdiction map, int highestIncarnation) {
+        return map.version() < getFirstVersion(highestIncarnation + MAX_LOST_INCARNATIONS + 1);
     }
 
     public static int getIncarnation(long mapVersion) {

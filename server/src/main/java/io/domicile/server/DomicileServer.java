@@ -115,7 +115,8 @@ public final class DomicileServer implements AutoCloseable {
                 ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
         this.httpLoops =
                 EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
-        this.gossip = new MapGossip(handshakeLoops.next(), holder, setup::applyDialOverrides, tls);
+        this.gossip = new MapGossip(
+                handshakeLoops.next(), holder, setup::applyDialOverrides, tls, setup.location.regionIndex());
         this.appliedRevocations = gossip.getFirstLocalExchange().thenCompose(_ -> awaitQueuedTasks());
         this.revocations = new RevocationFilter(holder, appliedRevocations::isDone);
         holder.addRevocationListener(revocations::closeRevoked);
@@ -256,6 +257,7 @@ public final class DomicileServer implements AutoCloseable {
         });
         holder.addListener(this::handleTopologyChange);
         holder.setExclusionListener(() -> stopWithReason(TopologyHolder.describeExclusion(setup.node)));
+        holder.setTrustCheck(() -> shards.stream().anyMatch(ShardRunner::hasTrustedReplica));
         ShardDiskListener listener = new ShardDiskListener();
         shards.forEach(shard -> shard.start(listener));
         listener.durableStarts.acquireUninterruptibly(shards.size());

@@ -78,6 +78,7 @@ final class ShardRunner implements ShardInput {
     private @Nullable Runnable firstLoadAction;
     private boolean isFlushPending;
     private boolean closed;
+    private volatile boolean hasTrustedReplica;
 
     /** Opens the shard's files and replays its log. It must be called on {@code loop}. */
     ShardRunner(
@@ -161,6 +162,7 @@ final class ShardRunner implements ShardInput {
         postEvent(() -> {
             TimeSlices.requestTimeSlice(TIME_SLICE);
             shard.start(listener);
+            hasTrustedReplica = shard.hasTrustedReplica();
             // A fixed rate would run a burst of ticks after a pause.
             loop.scheduleWithFixedDelay(
                     () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -214,6 +216,11 @@ final class ShardRunner implements ShardInput {
     /** Any thread may call it. */
     boolean isIsolated() {
         return shard.isIsolated();
+    }
+
+    /** Any thread may call it. */
+    boolean hasTrustedReplica() {
+        return hasTrustedReplica;
     }
 
     CompletableFuture<Boolean> isLeading() {
@@ -275,6 +282,7 @@ final class ShardRunner implements ShardInput {
         meter.setSpinNanos(EventLoops.getSpinNanos());
         EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();
+        hasTrustedReplica = shard.hasTrustedReplica();
         heapReserveBytes.setRelease(shard.getHeapReserveBytes());
         startupGate.tick();
         if (firstLoadAction != null && shard.isBusy()) {

@@ -3,6 +3,7 @@ package io.domicile.server;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -58,6 +60,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Topology current;
     private volatile Runnable exclusionListener = () -> {};
+    private volatile BooleanSupplier trustCheck = () -> false;
 
     /** Includes the maps that are not durable yet, so that a full or hung disk delays no revocation. */
     private volatile Topology newest;
@@ -127,6 +130,16 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         return peer.isRevoked(newest);
     }
 
+    @Override
+    public boolean hasTrustedReplica() {
+        return trustCheck.getAsBoolean();
+    }
+
+    /** Sets the implementation of {@link #hasTrustedReplica}. */
+    void setTrustCheck(BooleanSupplier check) {
+        trustCheck = check;
+    }
+
     /** Calls {@code listener} whenever {@link #isRevoked} may hold for further certificates. */
     void addRevocationListener(Runnable listener) {
         revocationListeners.add(listener);
@@ -150,7 +163,15 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // adoptMap logs its failures.
     public void offerMaps(List<Topology.Jurisdiction> maps) {
-        maps.forEach(this::installMap);
+        for (Topology.Jurisdiction map : maps) {
+            try {
+                TopologyRules.validateLimits(newest, map);
+            } catch (RuntimeException e) {
+                LOG.error("Ignored version {} of an offered map: {}", map.version(), e.toString());
+                continue;
+            }
+            installMap(map);
+        }
     }
 
     /** Completes once {@link #getTopology} has at least the version of {@code map}. */

@@ -61,7 +61,7 @@ class MembershipTest extends ClusterFixture {
     }
 
     @Test
-    void aNewNodeIsNotReadyBeforeItHasTheMapOfAPeer() throws IOException, InterruptedException {
+    void aNewNodeIsNotReadyBeforeItHasTheMapsOfEnoughPeers() throws IOException, InterruptedException {
         nodes.writeTopologyFile(
                 NEW_NODE, nodes.getTopology().withJurisdiction(TestCluster.putNode(nodes.getTopology(), newNode)));
         nodes.startNode(NEW_NODE);
@@ -71,6 +71,11 @@ class MembershipTest extends ClusterFixture {
         nodes.startNode("eu-2-0");
         nodes.stopNode(NEW_NODE);
         nodes.startNode(NEW_NODE);
+        // That peer has no trusted replica.
+        RunningCluster.parseBody(503, nodes.sendRequest("eu-app@" + NEW_NODE, "GET", "/readyz", ""));
+
+        nodes.formatDirectory("eu-3-0", "eu-3-0");
+        nodes.startNode("eu-3-0");
 
         nodes.pollUntil("eu-app@" + NEW_NODE, "/readyz", response -> response.statusCode() == 200);
     }

@@ -24,6 +24,7 @@ final class ProtocolConnection implements AutoCloseable {
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     private final Socket socket;
+    private final Welcome welcome;
     private final Digester digester;
 
     ProtocolConnection(RunningCluster nodes, String user) throws IOException {
@@ -34,9 +35,13 @@ final class ProtocolConnection implements AutoCloseable {
         socket.setTcpNoDelay(true);
         writeFrame(
                 Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build());
-        Welcome welcome = Welcome.parseFrom(readFrame());
+        welcome = Welcome.parseFrom(readFrame());
         assertThat(welcome.getRefusal()).isEmpty();
         digester = new Digester(welcome.getClusterSecret().toByteArray());
+    }
+
+    Welcome getWelcome() {
+        return welcome;
     }
 
     /** Returns a request without a command, which the node relays to the leader. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -77,6 +79,63 @@ class RevocationTest extends ClusterFixture {
     }
 
     @Test
+    void aNodeOnAnEmptyDiskAndOneThatMissedARevocationRefuseCustomerRequests()
+            throws IOException, InterruptedException {
+        nodes.stopNode(NODE);
+        revokeUser("app");
+        waitUntilPeersStoreRevocation();
+        List.of("eu-1-0", "eu-2-0").forEach(nodes::stopNode);
+        Files.move(cluster.getFile("eu-1-0"), cluster.getFile("lost"));
+        nodes.startNode("eu-1-0");
+        nodes.startNode(NODE);
+
+        // A start returns only after its exchange of maps with the other node.
+        for (String node : List.of("eu-1-0", NODE)) {
+            nodes.stopNode(node);
+            nodes.startNode(node);
+            assertThat(parseBody(503, nodes.sendRequest("eu-app@" + node, "PUT", "/v1/customers/eu:1/records/k", "v"))
+                            .toString())
+                    .contains("revocations");
+        }
+
+        nodes.startNode("eu-2-0");
+        for (String node : List.of("eu-1-0", NODE)) {
+            nodes.pollUntil("eu-monitor@" + node, "/readyz", response -> response.statusCode() == 200);
+            waitForRefusal("eu-app@" + node);
+        }
+    }
+
+    @Test
+    void twoNodesWithIntactDisksServeWithoutTheThird() throws IOException, InterruptedException {
+        nodes.openClient("eu-app").asBlocking().createCustomer("eu:1", "eu-1");
+        List.of(NODE, "eu-1-0", "eu-2-0").forEach(nodes::stopNode);
+
+        nodes.startNode("eu-1-0");
+        nodes.startNode(NODE);
+
+        for (String node : List.of("eu-1-0", NODE)) {
+            assertThat(nodes.pollUntil("eu-app@" + node, "/v1/customers/eu:1", response -> response.statusCode() != 503)
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void refusesARecoveryMapThatWouldUseUpTheIncarnations() throws IOException {
+        List.of(NODE, "eu-2-0").forEach(nodes::stopNode);
+
+        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
+            assertThat(admin.sendRequest(createMapOrder(Limits.MAX_INCARNATION))
+                            .getFailure()
+                            .getDetail())
+                    .contains("map_json is of incarnation 900");
+            assertThat(admin.sendRequest(createMapOrder(50)).hasShardStatus()).isTrue();
+            assertThat(admin.sendRequest(createMapOrder(51)).getFailure().getDetail())
+                    .contains("map_json is of incarnation 51");
+        }
+    }
+
+    @Test
     void aNodeOnAnEmptyDiskRefusesTheFirstRequestOfARevokedUser() throws Exception {
         revokeUser("app");
         waitForRefusal("eu-app@eu-1-0");
@@ -134,6 +193,16 @@ class RevocationTest extends ClusterFixture {
 
         assertThatThrownBy(() -> nodes.sendRequest("eu-1-1@" + NODE, "GET", "/v1/status", ""))
                 .isInstanceOf(IOException.class);
+    }
+
+    private Request.Builder createMapOrder(int incarnation) {
+        Topology.Jurisdiction map = new Topology.Jurisdiction(
+                "eu",
+                nodes.getTopology().jurisdictions().getFirst().regions(),
+                MapRanges.getFirstVersion(incarnation),
+                List.of());
+        return Request.newBuilder()
+                .setForceRebuild(ForcedRebuild.newBuilder().setMapJson(new String(StrictJson.encode(map), UTF_8)));
     }
 
     private void revokeUser(String name) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +95,25 @@ class TopologyHolderTest {
             assertThatThrownBy(holder.installMap(grownMap)::join).hasCauseInstanceOf(IOException.class);
 
             assertThat(holder.getTopology()).isEqualTo(initial);
+        }
+    }
+
+    @Test
+    void ignoresOfferedMapsBeyondTheLimits() throws IOException {
+        Topology.Jurisdiction foreignMap = initial.jurisdictions().getLast();
+        try (TopologyHolder holder = openHolder(initial)) {
+            holder.offerMaps(List.of(
+                    TestCluster.putNode(initial, new Topology.Node(10, "us-1-1", "x".repeat(254), 1, 2, 3)),
+                    new Topology.Jurisdiction("us", foreignMap.regions(), Long.MAX_VALUE, List.of()),
+                    foreignMap.withRevokedUsers(IntStream.rangeClosed(0, Limits.MAX_REVOKED_USERS)
+                            .mapToObj(index -> new Topology.User("us-1", "user-" + index))
+                            .toList())));
+            holder.installMap(grownMap).join();
+
+            Topology.Jurisdiction adoptedMap =
+                    holder.getTopology().jurisdictions().getLast();
+            assertThat(adoptedMap.version()).isZero();
+            assertThat(adoptedMap.revokedUsers().size()).isZero();
         }
     }
 

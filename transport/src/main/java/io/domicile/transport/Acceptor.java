@@ -180,7 +180,8 @@ public final class Acceptor {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
         return startWelcome(hello)
-                .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()))
+                .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()).toBuilder()
+                        .setHasTrustedReplica(topologySource.hasTrustedReplica()))
                 .build();
     }
 
@@ -191,7 +192,9 @@ public final class Acceptor {
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
                 ? startWelcome(hello)
-                        .setTopologyJson(MAPPER.valueToTree(topology).toString())
+                        .setTopologyJson(MAPPER.valueToTree(
+                                        hello.getAcceptsFormerNames() ? topology : topology.withoutFormerNames())
+                                .toString())
                         .setClusterSecret(clusterSecret)
                         .build()
                 : startWelcome(hello).build();

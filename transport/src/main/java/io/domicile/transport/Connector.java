@@ -39,8 +39,12 @@ public final class Connector {
 
     private final TlsContexts tls;
 
-    private record MapReply(
-            Map<String, Long> versions, List<Topology.Jurisdiction> maps, List<Topology.User> revokedUsers) {}
+    /** A node's answer to a {@link MapOffer}. {@code maps} are those that it has newer. */
+    public record MapReply(
+            Map<String, Long> versions,
+            List<Topology.Jurisdiction> maps,
+            List<Topology.User> revokedUsers,
+            boolean hasTrustedReplica) {}
 
     /** What a client needs to route requests. */
     public static final class ClusterDescription {
@@ -95,17 +99,16 @@ public final class Connector {
     }
 
     /**
-     * Compares map versions with {@code node}, and returns the maps that it has newer. If {@code topology} has newer
+     * Compares map versions with {@code node}, and returns its reply. If {@code topology} has newer
      * ones, a second handshake delivers them, so no map is sent to a node that has it.
      */
-    public CompletableFuture<List<Topology.Jurisdiction>> exchangeMaps(
-            EventLoop loop, Topology topology, Topology.Node node) {
+    public CompletableFuture<MapReply> exchangeMaps(EventLoop loop, Topology topology, Topology.Node node) {
         Identity remote = createIdentity(topology, node);
         MapOffer versions = MapOffers.createOffer(topology, tls.getIdentity(), remote, Map.of());
         return sendOffer(loop, topology, node, versions).thenCompose(reply -> {
             MapOffer offer = MapOffers.createOffer(topology, tls.getIdentity(), remote, reply.versions());
             return offer.getMapsJsonCount() == 0
-                    ? CompletableFuture.completedFuture(reply.maps())
+                    ? CompletableFuture.completedFuture(reply)
                     : sendOffer(
                                     loop,
                                     topology,
@@ -113,7 +116,7 @@ public final class Connector {
                                     offer.toBuilder()
                                             .putAllVersions(reply.versions())
                                             .build())
-                            .thenApply(ignored -> reply.maps());
+                            .thenApply(ignored -> reply);
         });
     }
 
@@ -163,7 +166,7 @@ public final class Connector {
 
     private Future<ClusterDescription> requestDescription(EventLoop loop, String host, int port) {
         Handshake<ClusterDescription> handshake =
-                new Handshake<>(loop, createHello().build(), null) {
+                new Handshake<>(loop, createHello().setAcceptsFormerNames(true).build(), null) {
                     @Override
                     ClusterDescription finishHandshake(Connection connection, Welcome welcome) throws IOException {
                         ClusterDescription description = new ClusterDescription(welcome);
@@ -188,7 +191,8 @@ public final class Connector {
                         return new MapReply(
                                 welcome.getMaps().getVersionsMap(),
                                 MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()),
-                                MapOffers.listRevocations(welcome.getMaps(), topology));
+                                MapOffers.listRevocations(welcome.getMaps(), topology),
+                                welcome.getMaps().getHasTrustedReplica());
                     }
                 };
         CompletableFuture<MapReply> result = new CompletableFuture<>();

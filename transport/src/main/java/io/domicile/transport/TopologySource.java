@@ -12,6 +12,11 @@ public interface TopologySource {
         return peer.isRevoked(getTopology());
     }
 
+    /** Returns whether the node has a trusted replica. Otherwise its disk may have lost maps. */
+    default boolean hasTrustedReplica() {
+        return false;
+    }
+
     /** Receives maps from an authenticated node. A source whose topology is fixed ignores them. */
     default void offerMaps(List<Topology.Jurisdiction> maps) {}
 }

@@ -34,7 +34,9 @@ final class TopologyFetcher {
         private Fetch(ShardAddress target, long minVersion) {
             super(
                     Request.newBuilder()
-                            .setGetTopology(TopologyQuery.newBuilder().setMinVersion(minVersion))
+                            .setGetTopology(TopologyQuery.newBuilder()
+                                    .setMinVersion(minVersion)
+                                    .setAcceptsFormerNames(true))
                             .build(),
                     target);
         }

@@ -187,6 +187,7 @@ public final class RecoveryProcedure {
             }
             int nextIncarnation = selectIncarnation(statuses);
             if (topology.jurisdictions().stream()
+                    .filter(each -> MapRanges.hasPlausibleVersion(each, nextIncarnation - 1))
                     .anyMatch(each -> each.version() >= MapRanges.getFirstVersion(nextIncarnation))) {
                 // Only the operator knows that another jurisdiction has used this number. The nodes refuse to skip one,
                 // so they store an order that never starts.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.core.recovery.RecoveryProcedure.Report;
 import io.domicile.protocol.Json;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
@@ -147,6 +148,32 @@ class RecoveryProcedureTest {
         }
 
         assertThat(procedure.getIncarnation()).isEqualTo(3);
+    }
+
+    @Test
+    void skipsNoIncarnationForForeignMapWithImplausibleVersion() {
+        List<Topology.Region> foreignRegions = IntStream.range(3, 6)
+                .mapToObj(id ->
+                        new Topology.Region("us-" + id, List.of(new Topology.Node(id, "node-" + id, "host", 1, 2, 3))))
+                .toList();
+        Topology.Jurisdiction foreignMap = new Topology.Jurisdiction(
+                "us", foreignRegions, MapRanges.getFirstVersion(Limits.MAX_INCARNATION), List.of());
+        Topology topology =
+                new Topology("test", 1, 1, List.of(TOPOLOGY.jurisdictions().getFirst(), foreignMap), List.of());
+        GroupStatus.Builder group =
+                GroupStatus.newBuilder().setTerm(1).setElectable(true).setRecovering(true);
+        ShardStatus status = ShardStatus.newBuilder()
+                .addGroups(group)
+                .addGroups(group.setPartition(1))
+                .build();
+
+        procedure.planOrder(
+                topology,
+                IntStream.range(0, 3)
+                        .mapToObj(id -> new Report(id, "node-" + id, id, status))
+                        .toList());
+
+        assertThat(procedure.getIncarnation()).isOne();
     }
 
     private static Report createReport(int region, GroupStatus.Builder group) {

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObservedClocksTest implements Clock {
     private record Reading(long value, long takenAtMillis) {}
@@ -48,6 +49,30 @@ class ObservedClocksTest implements Clock {
             }
             Reading reading = readings.get(readings.size() - 1 - random.nextInt(Math.min(readings.size(), 2_000)));
             assertThat(clocks.measureAgeMillis(reading.value())).isBetween(0L, nowMillis - reading.takenAtMillis());
+        }
+    }
+
+    /** A stored result is kept 10% longer than its retention, which covers the fastest clock. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4 * ObservedClocks.MAX_CLOCK_COUNT})
+    void ageNeverExceedsElapsedTimeOfFastestClock(int clockCount) {
+        long[] origins = random.longs(clockCount, 1L << 40, Long.MAX_VALUE / 2).toArray();
+        int[] ratePercents = random.ints(clockCount, 90, 111).toArray();
+        ratePercents[0] = 110;
+        ObservedClocks clocks = new ObservedClocks(new LocalClock(this, random));
+        List<Reading> readings = new ArrayList<>();
+        for (int step = 0; step < 30_000; step++) {
+            // Multiples of 100 ms keep the readings free of rounding errors.
+            nowMillis += 100 * random.nextLong(6_000);
+            long takenAtMillis = nowMillis - 100 * random.nextLong(60_000);
+            int clockIndex = random.nextInt(clockCount);
+            readings.add(
+                    new Reading(origins[clockIndex] + takenAtMillis / 100 * ratePercents[clockIndex], takenAtMillis));
+            clocks.observeReading(readings.getLast().value());
+
+            Reading reading = readings.get(readings.size() - 1 - random.nextInt(Math.min(readings.size(), 2_000)));
+            assertThat(clocks.measureAgeMillis(reading.value()))
+                    .isBetween(0L, (nowMillis - reading.takenAtMillis()) / 100 * 110);
         }
     }
 }

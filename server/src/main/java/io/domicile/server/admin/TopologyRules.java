@@ -28,8 +28,14 @@ public final class TopologyRules {
         }
     }
 
-    /** Checks a whole map from an operator against the limits of single edits, which bound its size. */
+    /** Checks a whole map from an operator. */
     static void validateMap(Topology current, Topology.Jurisdiction map) {
+        validateLimits(current, map);
+        map.regions().forEach(region -> region.nodes().forEach(TopologyRules::validateHost));
+    }
+
+    /** Checks a whole map against the limits of single edits, which bound its size. */
+    public static void validateLimits(Topology current, Topology.Jurisdiction map) {
         List<Topology.Node> nodes = map.regions().stream()
                 .flatMap(region -> region.nodes().stream())
                 .toList();
@@ -47,7 +53,6 @@ public final class TopologyRules {
             requireArgument(
                     node.host().length() <= MAX_HOST_LENGTH,
                     "the host of node " + node.name() + " exceeds " + MAX_HOST_LENGTH + " characters");
-            validateHost(node);
         }
         MapEdits.requireRevocationLimit(map);
         current.withJurisdiction(map).findJurisdiction(map.name()).ifPresent(MapEdits::requireRevocationLimit);

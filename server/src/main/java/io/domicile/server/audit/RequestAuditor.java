@@ -19,7 +19,7 @@ import java.util.function.Function;
 /**
  * Audits the orders that arrive over the client protocol.
  *
- * @param hasRevocations whether the node has applied the revocations of a peer since its start
+ * @param hasRevocations whether the node has applied the revocations of enough peers since its start
  * @param recoveryPreparer must succeed before a shard receives the order of a recovery; an {@link IllegalArgumentException} refuses it for good
  */
 public record RequestAuditor(

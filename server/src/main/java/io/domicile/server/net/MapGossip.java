@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,10 +43,20 @@ public final class MapGossip {
     /** The ids of the nodes with a running or just finished exchange. */
     private final Set<Integer> busyNodeIds = ConcurrentHashMap.newKeySet();
 
+    /** By the index of each local region whose maps are known: whether their node had a trusted replica. */
+    private final Map<Integer, Boolean> trustByRegion = new ConcurrentHashMap<>();
+
+    private final int regionIndex;
     private final CompletableFuture<Void> firstLocalExchange = new CompletableFuture<>();
 
     /** Creates the gossip. {@code dialOverrides} gives the addresses to dial, which are never passed on. */
-    public MapGossip(EventLoop loop, TopologySource source, UnaryOperator<Topology> dialOverrides, NodeTls tls) {
+    public MapGossip(
+            EventLoop loop,
+            TopologySource source,
+            UnaryOperator<Topology> dialOverrides,
+            NodeTls tls,
+            int regionIndex) {
+        this.regionIndex = regionIndex;
         this.loop = loop;
         this.source = source;
         this.dialOverrides = dialOverrides;
@@ -60,7 +71,7 @@ public final class MapGossip {
 
     /**
      * Exchanges maps with a few nodes of each region of this jurisdiction. Completes when all have answered or failed, or
-     * shortly after the first answer. If none answers, {@link #start} repeats the exchanges until one does.
+     * shortly after the first answer. {@link #start} repeats the exchanges until {@link #getFirstLocalExchange} completes.
      */
     public CompletableFuture<Void> exchangeLocalMaps() {
         Topology topology = source.getTopology();
@@ -81,7 +92,10 @@ public final class MapGossip {
         return result;
     }
 
-    /** Completes once this process has received the maps of another node of its jurisdiction. */
+    /**
+     * Completes once this process has the maps of all regions of its jurisdiction, or those of nodes with a trusted
+     * replica in two regions. This node counts, so it completes whenever the node can reach a quorum of any partition.
+     */
     public CompletableFuture<Void> getFirstLocalExchange() {
         return firstLocalExchange;
     }
@@ -166,17 +180,26 @@ public final class MapGossip {
                 .name()
                 .equals(tls.local().getIdentity().jurisdiction());
         TlsContexts contexts = isForeign ? Objects.requireNonNull(tls.border()) : tls.local();
-        return new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((maps, error) -> {
+        return new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((reply, error) -> {
             if (error == null) {
-                source.offerMaps(maps);
+                source.offerMaps(reply.maps());
                 if (!isForeign) {
-                    firstLocalExchange.complete(null);
+                    recordLocalReply(topology.locateNode(nodeId).regionIndex(), reply.hasTrustedReplica());
                 }
             } else {
                 LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());
             }
             loop.schedule(() -> busyNodeIds.remove(nodeId), NODE_COOLDOWN_MILLIS, TimeUnit.MILLISECONDS);
         });
+    }
+
+    private void recordLocalReply(int senderRegionIndex, boolean hasTrustedReplica) {
+        trustByRegion.merge(senderRegionIndex, hasTrustedReplica, Boolean::logicalOr);
+        trustByRegion.merge(regionIndex, source.hasTrustedReplica(), Boolean::logicalOr);
+        if (trustByRegion.size() == Topology.REGION_COUNT
+                || Collections.frequency(trustByRegion.values(), true) > Topology.REGION_COUNT / 2) {
+            firstLocalExchange.complete(null);
+        }
     }
 
     private void runOnLoop(Runnable task) {

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 public final class RevocationFilter {
     public static final String UNINITIALIZED_DETAIL =
-            "the node has reached no peer since its start, so it may lack revocations";
+            "the node has reached too few peers since its start, so it may lack revocations";
 
     private final BooleanSupplier initializationCheck;
     private final TopologySource source;
@@ -23,7 +23,7 @@ public final class RevocationFilter {
         this.source = source;
     }
 
-    /** Returns whether the revocations of a peer have been applied since the start. */
+    /** Returns whether the revocations of enough peers have been applied since the start. */
     public boolean isInitialized() {
         return initializationCheck.getAsBoolean();
     }
