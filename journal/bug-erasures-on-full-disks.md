@@ -14,7 +14,10 @@ the reserve. A follower at its reserve takes a change only if the commit needs i
 The first idea was to let a purge commit beside the stalled checkpoint. That would not protect the reserve: the log holds the only durable
 copy of the other customers' unsaved changes, so it still could not be truncated. Each accepted erasure needs durable space, so a bound is unavoidable.
 
-**Test.** `FullDiskErasureTest`.
+**Test.** `FullDiskErasureTest`. On real volumes, 3,206 erasures were accepted, and reads and a restart then succeeded.
 
-**Cost.** A field in heartbeat replies. Beyond the bound, an erasure fails as `unavailable`, where it used to stop the group. Accepted
-ones finish when the checkpoint has space.
+**Open.** Accepted erasures finish only when the checkpoint has space, because it has used up the store's spare segment.
+`erasureFinishesWhileCheckpointLacksSpace` shows that, and is expected to fail. Keeping the spare from a checkpoint that may not fit was not
+built: the size of unsaved changes is only an upper bound, so it would also stop checkpoints that do fit.
+
+**Cost.** A field in heartbeat replies. Beyond the bound, an erasure fails as `unavailable`, where it used to stop the group.

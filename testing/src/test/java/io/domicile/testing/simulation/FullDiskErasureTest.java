@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
@@ -75,6 +76,32 @@ class FullDiskErasureTest {
             eraseCustomersOnFullDisks(script, script.cluster.listNodes(FaultScript.US));
 
             assertRestartSucceeds(script, script.getNode(FaultScript.US, 0));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The purge waits behind a stalled checkpoint", withExceptions = KnownBugException.class)
+    void erasureFinishesWhileCheckpointLacksSpace() {
+        FaultScript.runWithNeighbors(2, ShardSettings.DEFAULT, script -> {
+            // This purge gives the stores a segment and a spare.
+            script.await(startErasure(script, script.neighbors.getLast()));
+            script.runForMillis(5_000);
+            script.write(EU, "large", "v".repeat(2_000_000));
+            script.runForMillis(1_000);
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                node.holdDown(false);
+                node.getDevice().disk.setCapacityBytes(0);
+                node.release();
+            }
+            script.runForMillis(5_000);
+            Customer neighbor = script.neighbors.getFirst();
+            assertThat(script.await(startErasure(script, neighbor)).hasMove()).isTrue();
+
+            script.runForMillis(20_000);
+
+            MoveState state =
+                    script.await(startErasure(script, neighbor)).getMove().getState();
+            KnownBugException.throwIf(state != MoveState.MOVE_STATE_DONE, "the erasure has state " + state);
         });
     }
 
