@@ -39,7 +39,8 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
         SegmentStoreSettings storeSettings = SegmentStoreSettings.DEFAULT.withCacheBytes(
                 Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / shardCount) / CACHE_DIVISOR,
                 computeRecordCacheBytes(memoryBytes, shardCount));
-        RecordStore store = SegmentStore.open(storeDisk, storeSettings, scheduler);
+        RecordStore store = SegmentStore.open(
+                storeDisk, storeSettings, scheduler, directory.isUntrusted() || directory.isUnverified());
         try {
             return new ShardStorage(
                     logs.openStream(shardIndex, completionExecutor, scheduler),

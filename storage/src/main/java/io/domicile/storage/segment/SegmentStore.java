@@ -138,13 +138,21 @@ public final class SegmentStore implements RecordStore {
 
     /** Opens a store whose background work {@code scheduler} paces. */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings, Scheduler scheduler) {
+        return open(disk, settings, scheduler, false);
+    }
+
+    /**
+     * With {@code isCopy}, the files may have been read at different times. A segment can then have contents that the
+     * manifest records as erased, so the first purge repeats all erasures.
+     */
+    public static SegmentStore open(Disk disk, SegmentStoreSettings settings, Scheduler scheduler, boolean isCopy) {
         DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
         SegmentFiles files = new SegmentFiles(disk);
         try {
             return new SegmentStore(
                     disk,
                     damageMarker,
-                    StoreRecovery.recoverStore(disk, settings, files, damageMarker, scheduler::getPolledNanos),
+                    StoreRecovery.recoverStore(disk, settings, files, damageMarker, scheduler::getPolledNanos, isCopy),
                     scheduler);
         } catch (RuntimeException e) {
             files.close();

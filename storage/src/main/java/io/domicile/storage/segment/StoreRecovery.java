@@ -91,13 +91,14 @@ final class StoreRecovery {
             SegmentStoreSettings settings,
             SegmentFiles files,
             DamageMarker damageMarker,
-            LongSupplier nanoClock) {
+            LongSupplier nanoClock,
+            boolean isCopy) {
         List<String> fileNames = disk.listFiles();
         NavigableSet<Integer> slots = new TreeSet<>();
         fileNames.forEach(name -> slots.add(SegmentFiles.parseSlot(name)));
         slots.remove(-1);
         ManifestFiles manifestFiles = new ManifestFiles(disk);
-        Manifest manifest = manifestFiles.recoverManifest(fileNames);
+        Manifest manifest = manifestFiles.recoverManifest(fileNames, isCopy);
         if (manifest == null) {
             manifest = Manifest.EMPTY;
             if (!slots.isEmpty()) {
@@ -119,7 +120,7 @@ final class StoreRecovery {
                 new DeletionRetention());
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
-        recovery.rebuildIndex();
+        recovery.rebuildIndex(isCopy);
         space.measureSpace();
 
         return new Result(
@@ -155,7 +156,7 @@ final class StoreRecovery {
         }
     }
 
-    private void rebuildIndex() {
+    private void rebuildIndex(boolean isCopy) {
         for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
             List<FooterEntry> entries = new ArrayList<>();
             FooterEntry.Integrity integrity =
@@ -174,6 +175,9 @@ final class StoreRecovery {
                 if (parity != null) {
                     log.resumeHead(segment, parity);
                 }
+            } else if (isCopy) {
+                // The file may have been read before its stale range was zeroed.
+                files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
             }
         }
         if (damageMarker.isPresent()) {

@@ -11,6 +11,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.file.ManifestFiles;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.Segment;
@@ -46,6 +47,35 @@ class SegmentStoreReuseTest {
             simulation.awaitCallback(current::purge);
             assertThat(disk.containsBytes(formatMarker(index).getBytes(UTF_8))).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeErasesSegmentThatWasCopiedBeforeEarlierPurge(boolean restarts) {
+        overwriteAllCustomers(1);
+        SimulatedDisk.Snapshot earlier = disk.takeSnapshot();
+        byte[] marker = formatMarker(0).getBytes(UTF_8);
+        List<String> markedPaths = disk.listPaths().stream()
+                .filter(path -> new String(disk.copyRawBytes(path), UTF_8).contains(formatMarker(0)))
+                .toList();
+        store.apply(createDigest(0), createHeader(++sequence, 1), true, List.of());
+        for (int index = CUSTOMER_COUNT; index < 2 * CUSTOMER_COUNT; index++) {
+            simulation.awaitCallback(store::purge);
+            store.apply(createDigest(index), createHeader(++sequence, 1), true, List.of(createMarkedRecord(index)));
+            simulation.awaitCallback(store::checkpoint);
+        }
+        assertThat(disk.containsBytes(marker)).isFalse();
+        disk.crash();
+        disk.restoreSnapshot(disk.takeSnapshot().replaceFiles(markedPaths::contains, earlier));
+        assertThat(disk.containsBytes(marker)).isTrue();
+
+        RecordStore copy =
+                SegmentStore.open(simulation.openDirectory(), simulation.settings, Scheduler.createUnpaced(), true);
+        RecordStore current = restarts ? simulation.reopenAfterCrash() : copy;
+        simulation.awaitCallback(current::purge);
+
+        assertThat(current.isDamaged()).isFalse();
+        assertThat(disk.containsBytes(marker)).as("has marker").isFalse();
     }
 
     /** The cleaner and the checkpoints reuse the large customer's files while its erasure is in progress. */

@@ -89,7 +89,11 @@ final class SimulatedShard implements Network {
                 record -> observeLogRecord(record, 0));
         String shardName = machine + "/" + index;
         store = new ObservedStore(
-                SegmentStore.open(openDirectory(getStoreDirectory(index)), cluster.scenario.storeSettings(), scheduler),
+                SegmentStore.open(
+                        openDirectory(getStoreDirectory(index)),
+                        cluster.scenario.storeSettings(),
+                        scheduler,
+                        identity.untrusted()),
                 (digest, header) -> monitor.observeHeader(machine, shardName, digest, header),
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction));
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);

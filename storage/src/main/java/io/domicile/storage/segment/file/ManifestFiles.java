@@ -36,8 +36,12 @@ public final class ManifestFiles {
         return (long) NAMES.size() * GROWTH_FACTOR * Manifest.computeSizeBytes(segmentCount);
     }
 
-    /** Returns the newest valid manifest, after making it durable in both copies. */
-    public @Nullable Manifest recoverManifest(List<String> fileNames) {
+    /**
+     * Returns the newest valid manifest, after making it durable in both copies.
+     *
+     * @param forgetsPurges sets its {@link Manifest#purgedSegmentId} to 0
+     */
+    public @Nullable Manifest recoverManifest(List<String> fileNames, boolean forgetsPurges) {
         Map<String, Manifest> copies = readValidCopies(fileNames);
         Manifest newest = null;
         String newestName = null;
@@ -50,6 +54,9 @@ public final class ManifestFiles {
         }
         if (newest == null) {
             return null;
+        }
+        if (forgetsPurges) {
+            newest = new Manifest(newest.commitNumber(), newest.nextSegmentId(), 0, newest.segments());
         }
         byte[] bytes = newest.encode();
         if (!allocateCopies(bytes.length)) {
