@@ -161,9 +161,10 @@ public final class CatchUp {
         }
     }
 
-    /** Drops the customer's records from the chunks that this shard may still send. */
+    /** Drops the customer's records from the chunks that this shard may still send or import. */
     public void eraseCustomer(Digest digest) {
         senders.values().forEach(sender -> sender.eraseCustomer(digest));
+        windows.values().forEach(window -> window.eraseCustomer(digest));
     }
 
     public void tick() {

@@ -34,8 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class CopyReceiver {
     private static final long REQUEST_TIMEOUT_MILLIS = 1_000;
 
-    /** Covers three repeats of a chunk. Queued chunks are thus dropped before the sender can sign their erasure. */
+    /** Covers three repeats of a chunk. */
     private static final long STREAM_TIMEOUT_MILLIS = 1_500;
+
+    /** A timeout discards the open import, so it grows to half of the time that the import has taken, up to this. */
+    static final long MAX_STREAM_TIMEOUT_MILLIS = 10_000;
 
     private static final int MAX_QUEUED_CUSTOMERS = 10_000;
     private static final int MAX_REQUESTED_CUSTOMERS = 512;
@@ -57,6 +60,7 @@ final class CopyReceiver {
     private final ReplyTimer replyTimer = new ReplyTimer();
     private WorkClass workClass = WorkClass.CATCH_UP;
     private long requestId;
+    private boolean isErasureDue;
     private @Nullable InFlightRequest inFlight;
 
     /** The customers of the request in flight that its stream has completed. */
@@ -64,6 +68,8 @@ final class CopyReceiver {
 
     /** The customer that the last batch left incomplete. */
     private @Nullable Digest importing;
+
+    private long importStartMillis;
 
     /** {@code decoderFactory} takes the action that follows each result of the decoder. */
     CopyReceiver(
@@ -115,7 +121,10 @@ final class CopyReceiver {
             closeStream();
             flush();
         } else {
-            replyTimer.start(clock.getNowMillis(), STREAM_TIMEOUT_MILLIS);
+            long importMillis = importing == null ? 0 : clock.getNowMillis() - importStartMillis;
+            replyTimer.start(
+                    clock.getNowMillis(),
+                    Math.clamp(importMillis / 2, STREAM_TIMEOUT_MILLIS, MAX_STREAM_TIMEOUT_MILLIS));
             counters.count(Counter.COPY_FRAGMENTS_RECEIVED, data.getIncomplete() ? 1 : 0);
             if (data.getIndex() >= sent.stream().getTakenCount()) {
                 sent.stream().addChunk(reply);
@@ -138,6 +147,8 @@ final class CopyReceiver {
             sent.request().getCustomersList().stream()
                     .skip(answeredCount)
                     .forEach(position -> pendingCopies.remove(Positions.getDigest(position)));
+            closeStream();
+        } else if (isErasureDue) {
             closeStream();
         } else if (sent.stream().hasDecodedChunk()) {
             task.wakeTask();
@@ -176,7 +187,20 @@ final class CopyReceiver {
         }
     }
 
+    /** Makes the next tick end the stream if its queued chunks may hold contents of the customer, which a new generation has erased. */
+    void eraseCustomer(Digest digest) {
+        InFlightRequest sent = inFlight;
+        if (sent != null
+                && isQueued(digest)
+                && sent.request().getCustomersList().stream()
+                        .skip(answeredCount)
+                        .anyMatch(position -> Positions.getDigest(position).equals(digest))) {
+            isErasureDue = true;
+        }
+    }
+
     void closeStream() {
+        isErasureDue = false;
         inFlight = null;
         task.cancelTask();
         if (importing != null) {
@@ -240,6 +264,7 @@ final class CopyReceiver {
     }
 
     private boolean beginImport(Digest digest, CustomerPosition position, CustomerChunk chunk) {
+        importStartMillis = clock.getRecentMillis();
         if (!chunk.getDelta()) {
             counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() ? 1 : 0);
             return customers.beginImport(digest, chunk.getGeneration());

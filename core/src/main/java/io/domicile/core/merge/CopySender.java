@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the copy requests of one peer, partition and slot, each with a stream, if the peer's disk is a holder. */
 final class CopySender {
-    private static final long PROGRESS_TIMEOUT_MILLIS = 3_000;
+    private static final long PROGRESS_TIMEOUT_MILLIS = CopyReceiver.MAX_STREAM_TIMEOUT_MILLIS;
 
     /** The largest window, in multiples of {@link ShardSettings#chunkBytes}. */
     private static final int WINDOW_CHUNKS = 8;

@@ -54,6 +54,10 @@ final class CopyWindow {
         receivers.get(Math.floorMod(reply.getSlot(), SLOT_COUNT)).receiveReply(from, reply);
     }
 
+    void eraseCustomer(Digest digest) {
+        getReceiver(digest).eraseCustomer(digest);
+    }
+
     void closeStreams() {
         receivers.forEach(CopyReceiver::closeStream);
     }

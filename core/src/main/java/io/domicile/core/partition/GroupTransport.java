@@ -88,4 +88,10 @@ final class GroupTransport implements Transport {
     public long getBacklogMillis(Replica replica) {
         return replicas.resolve(replica).peer().getBacklogMillis();
     }
+
+    /** A record may wait for the running sync, and then for its own. */
+    @Override
+    public long getSlowSyncMillis(Replica replica) {
+        return 2 * replicas.resolve(replica).peer().getSlowSyncMillis();
+    }
 }

@@ -55,6 +55,7 @@ public final class Peer {
     private long contactUntilMillis;
     private long lastReplyMillis;
     private long inboundBacklogMillis;
+    private int slowSyncMillis;
     private boolean healthy;
     private boolean hasCapacity;
     private boolean logFull;
@@ -197,9 +198,15 @@ public final class Peer {
         return isReachable() ? Math.max(inboundBacklogMillis, network.getBacklogMillis(nodeId)) : 0;
     }
 
+    /** Returns the sum of {@link Durability#getSlowSyncMillis} of this shard and, while it is healthy, the peer. */
+    public long getSlowSyncMillis() {
+        return durability.getSlowSyncMillis() + (isHealthy() ? slowSyncMillis : 0);
+    }
+
     public void recordReply(HeartbeatReply reply) {
         lastReplyMillis = clock.getNowMillis();
         healthy = reply.getHealthy();
+        slowSyncMillis = reply.getSlowSyncMillis();
         hasCapacity = reply.getHasCapacity();
         logFull = reply.getLogFull();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
@@ -241,7 +248,7 @@ public final class Peer {
     public void sendHeartbeatReply(long senderSession, HeartbeatReply.Builder reply) {
         heartbeatOutbox.sendFields(PeerFrame.newBuilder()
                 .setPeerSession(senderSession)
-                .setHeartbeatReply(reply)
+                .setHeartbeatReply(reply.setSlowSyncMillis((int) durability.getSlowSyncMillis()))
                 .build());
     }
 

@@ -82,7 +82,7 @@ final class Election {
         long nowMillis = clock.getNowMillis();
         if ((!leadershipTransfer && !support.isEnding()) || !mayCampaign()) {
             cancelCampaign();
-        } else if (nowMillis >= deadlineMillis) {
+        } else if (isDeadlineExpired()) {
             startPhase(Phase.PRE_VOTE, false);
         } else if (phase == Phase.PRE_VOTE && hasWonPhase()) {
             startVoteIfSupportLapsed();
@@ -145,7 +145,7 @@ final class Election {
         }
         if (phase != (reply.getPreVote() ? Phase.PRE_VOTE : Phase.VOTE)
                 || reply.getTerm() != getCampaignTerm()
-                || clock.getNowMillis() >= deadlineMillis) {
+                || isDeadlineExpired()) {
             return;
         }
         recordVote(from.id(), reply.getRecovering(), reply.getCommanded(), reply.getUnverified());
@@ -162,6 +162,15 @@ final class Election {
         }
         cancelCampaign();
         transitions.becomeLeader(!hasTrustedQuorum() || state.getTrust() == Trust.TRUST_EMPTY);
+    }
+
+    /** Every vote waits for syncs, so with slow disks no election would end within a fixed timeout. */
+    private boolean isDeadlineExpired() {
+        long slowSyncMillis = members.listOtherVoters().stream()
+                .mapToLong(transport::getSlowSyncMillis)
+                .max()
+                .orElse(0);
+        return clock.getNowMillis() - slowSyncMillis >= deadlineMillis;
     }
 
     private boolean hasWonPhase() {

@@ -52,7 +52,7 @@ final class LeadershipTransfer {
 
     void tick() {
         long nowMillis = clock.getNowMillis();
-        if (nowMillis < deadlineMillis) {
+        if (nowMillis < deadlineMillis + (transferee == null ? 0 : transferee.getSlowSyncMillis())) {
             return;
         }
         if (transferee != null) {

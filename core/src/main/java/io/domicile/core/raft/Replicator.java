@@ -149,6 +149,10 @@ final class Replicator {
         return transport.getBacklogMillis(replica);
     }
 
+    long getSlowSyncMillis() {
+        return transport.getSlowSyncMillis(replica);
+    }
+
     long getRoundTripMillis() {
         return roundTrip.getMillis();
     }

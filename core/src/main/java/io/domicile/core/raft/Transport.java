@@ -42,4 +42,7 @@ public interface Transport {
 
     /** Returns the age of the oldest message, in either direction, that a slow link has not delivered yet, or 0. */
     long getBacklogMillis(Replica replica);
+
+    /** Returns by how much slow syncs may delay a message of {@link #sendWhenDurable} and its reply together. */
+    long getSlowSyncMillis(Replica replica);
 }

@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 /** Appends to the write-ahead log, and defers actions until what was appended before them is durable. */
 public final class Durability {
     private static final long STALL_MILLIS = 2_000;
+    private static final long SLOW_SYNC_MILLIS = 100;
 
     private final WriteAheadLog log;
     private final ActionQueue actions = new ActionQueue();
@@ -18,6 +19,8 @@ public final class Durability {
     private long lastProgressMillis;
     private long lastLoadProgressMillis;
     private boolean stalled;
+    private boolean areLoadsStalled;
+    private long syncMillis;
 
     /** It equals the last position only if all records since the last flush may wait for {@link #allowedDelayMillis}. */
     private long delayablePosition;
@@ -113,17 +116,24 @@ public final class Durability {
         return ran;
     }
 
-    /** Updates {@link #isStalled}. Without writes, only the store's loads reveal a disk that hangs. */
+    /** Updates {@link #isStalled}, {@link #areLoadsStalled} and {@link #getSlowSyncMillis}. */
     public void checkProgress(long nowMillis, boolean hasLoadProgress) {
         if (hasLoadProgress) {
             lastLoadProgressMillis = nowMillis;
         }
         long durablePosition = log.getDurablePosition();
+        long waitMillis = Math.min(nowMillis - lastProgressMillis, STALL_MILLIS);
+        if (durablePosition != lastDurablePosition) {
+            syncMillis = waitMillis;
+        } else if (durablePosition != log.getLastPosition()) {
+            syncMillis = Math.max(syncMillis, waitMillis);
+        }
         if (durablePosition != lastDurablePosition || durablePosition == log.getLastPosition()) {
             lastDurablePosition = durablePosition;
             lastProgressMillis = nowMillis;
         }
-        stalled = nowMillis - Math.min(lastProgressMillis, lastLoadProgressMillis) > STALL_MILLIS;
+        stalled = nowMillis - lastProgressMillis > STALL_MILLIS;
+        areLoadsStalled = nowMillis - lastLoadProgressMillis > STALL_MILLIS;
     }
 
     /** Returns whether replay ended at damage. */
@@ -133,5 +143,15 @@ public final class Durability {
 
     public boolean isStalled() {
         return stalled;
+    }
+
+    /** Without writes, only the store's loads reveal a disk that hangs. */
+    public boolean areLoadsStalled() {
+        return areLoadsStalled;
+    }
+
+    /** Returns the duration of the last or the running sync, or 0 if the fixed timeouts allow for it. */
+    public long getSlowSyncMillis() {
+        return syncMillis < SLOW_SYNC_MILLIS ? 0 : syncMillis;
     }
 }

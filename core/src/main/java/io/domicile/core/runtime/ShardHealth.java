@@ -74,7 +74,7 @@ public final class ShardHealth {
 
     /** Returns whether this shard is a good choice as a leader. */
     public boolean isHealthy() {
-        return !shuttingDown && !durability.isStalled() && hasCapacity();
+        return !shuttingDown && !durability.isStalled() && !durability.areLoadsStalled() && hasCapacity();
     }
 
     /** Returns whether the shard serves so many requests that it spreads the catch-up of other replicas over time. */

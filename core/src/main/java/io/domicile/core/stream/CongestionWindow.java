@@ -14,12 +14,16 @@ final class CongestionWindow {
     /** A queue delays every acknowledgement of this time, unlike a short pause of a process or a disk. */
     private static final long SAMPLE_MILLIS = 100;
 
+    /** A stream that has had its minimum window for this long has no queue of its own, so its path has become longer. */
+    private static final long MIN_WINDOW_TIMEOUT_MILLIS = 5_000;
+
     private final long minBytes;
     private final long maxBytes;
     private long limitBytes;
     private long minLatencyMillis = Long.MAX_VALUE;
     private long sampledLatencyMillis;
     private long sampleEndMillis;
+    private long lastLargerWindowMillis;
 
     CongestionWindow(long minBytes, long initialBytes, long maxBytes) {
         this.minBytes = minBytes;
@@ -38,6 +42,11 @@ final class CongestionWindow {
             sampleEndMillis = nowMillis + SAMPLE_MILLIS;
         }
         minLatencyMillis = Math.min(minLatencyMillis, latencyMillis);
+        if (limitBytes > minBytes) {
+            lastLargerWindowMillis = nowMillis;
+        } else if (nowMillis - lastLargerWindowMillis >= MIN_WINDOW_TIMEOUT_MILLIS) {
+            minLatencyMillis = sampledLatencyMillis;
+        }
         long queueingMillis = sampledLatencyMillis - minLatencyMillis;
         if (queueingMillis <= MAX_IDLE_QUEUEING_MILLIS) {
             setLimit(limitBytes + byteCount);

@@ -287,6 +287,11 @@ final class TestReplica
     }
 
     @Override
+    public long getSlowSyncMillis(Replica replica) {
+        return 0;
+    }
+
+    @Override
     public void applyCommitted() {
         while (getAppliedIndex() < group.getCommitIndex()) {
             appliedEntries.add(TestEntry.readEntry(group, getAppliedIndex() + 1));

@@ -3,8 +3,11 @@ package io.domicile.storage.disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -86,6 +89,7 @@ public final class SimulatedDisk {
     private long mutationCount;
     private boolean stalled;
     private @Nullable String hungQueueName;
+    private final Map<String, Duration> delaysByQueueName = new HashMap<>();
     private long syncsUntilFailure = -1;
     private @Nullable Overwrite failingOverwrite;
     private long readsUntilOutage;
@@ -156,6 +160,20 @@ public final class SimulatedDisk {
     /** No further task of a queue with this name starts. */
     public void hangQueues(String name) {
         hungQueueName = name;
+    }
+
+    /** Each further task of a queue with this name starts {@code delay} later. */
+    public void delayQueues(String name, Duration delay) {
+        delaysByQueueName.put(name, delay);
+    }
+
+    void scheduleTask(String queueName, Runnable start) {
+        Duration delay = delaysByQueueName.get(queueName);
+        if (delay == null) {
+            scheduleStep(start);
+        } else {
+            scheduler.schedule(delay.toNanos(), () -> scheduleStep(start));
+        }
     }
 
     boolean isQueueHung(String name) {

@@ -34,7 +34,7 @@ final class SimulatedWorkQueue implements WorkQueue {
             return () -> onCompleted.accept(result);
         });
         if (tasks.size() == 1) {
-            device.scheduleStep(this::runNextTask);
+            device.scheduleTask(name, this::runNextTask);
         }
     }
 
@@ -60,7 +60,7 @@ final class SimulatedWorkQueue implements WorkQueue {
         }
         tasks.remove();
         if (!tasks.isEmpty()) {
-            device.scheduleStep(this::runNextTask);
+            device.scheduleTask(name, this::runNextTask);
         }
         completionExecutor.execute(() -> {
             if (isRunning()) {

@@ -5,9 +5,13 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An empty replica copies a customer of 300 chunks, with one value of many fragments. */
@@ -49,6 +53,44 @@ class CatchUpStreamTest {
             script.waitUntilSettled();
 
             assertThat(script.sumCounters(EU, "copy_streams_aborted")).isPositive();
+        });
+    }
+
+    @Test
+    void copyContinuesAfterItsLinksHaveStalled() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode replica = startMerge(script, CHUNK_COUNT, LARGE_VALUE);
+            script.runForMillis(15_000);
+            assertThat(script.getCounter(replica, "customers_copied")).isZero();
+
+            script.cutLinks((from, to) -> from == replica.machine || to == replica.machine);
+            script.runForMillis(4_000);
+            script.healLinks();
+            script.waitUntil(() -> script.getCounter(replica, "customers_copied") > 0);
+
+            assertThat(script.getCounter(replica, "copy_bytes_received"))
+                    .isLessThan(CHUNK_COUNT * LARGE_VALUE.length() * 5L / 4);
+        });
+    }
+
+    /** The writer appends half as much as the link carries. After a re-home, its entries share that link. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchUpEndsWhileAWriterAppends(boolean rehomes) {
+        FaultScript.run(FaultScript.createSettings(8 << 10).withBufferBytes(1 << 20, 100_000), script -> {
+            SimulatedNode replica = startMerge(script, CHUNK_COUNT, LARGE_VALUE);
+            Request.Builder rehome = script.createRehome(rehomes ? 1 : 0).toBuilder();
+            rehome.getRehomeBuilder().setPinned(true);
+            script.call(EU, rehome.build());
+
+            long startMillis = script.getNowMillis();
+            while (!script.listGroups(replica).stream().allMatch(GroupStatus::getCaughtUp)) {
+                assertThat(script.getNowMillis() - startMillis)
+                        .as("duration of the catch-up")
+                        .isLessThan(200_000);
+                script.write(EU, "ledger/%09d".formatted(script.getNowMillis()), LARGE_VALUE);
+                script.runForMillis(130);
+            }
         });
     }
 
@@ -96,6 +138,15 @@ class CatchUpStreamTest {
     /** Returns a merging replica, for which {@code writeCount} changes in the new home's log follow a gap. */
     private static SimulatedNode rehomeDuringMerge(
             FaultScript script, int documentCount, String document, int writeCount) {
+        SimulatedNode replica = startMerge(script, documentCount, document);
+        script.call(EU, script.createRehome(1));
+        for (int index = 0; index < writeCount; index++) {
+            script.write(EU, "key", VALUE + index);
+        }
+        return replica;
+    }
+
+    private static SimulatedNode startMerge(FaultScript script, int documentCount, String document) {
         SimulatedNode replica = script.getNode(EU, 2);
         replica.holdDown(false);
         for (int index = 0; index < documentCount; index++) {
@@ -105,11 +156,6 @@ class CatchUpStreamTest {
                 60_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
         replica.release();
         script.waitUntil(() -> script.sumCounters(EU, "copies_continued") > 0);
-
-        script.call(EU, script.createRehome(1));
-        for (int index = 0; index < writeCount; index++) {
-            script.write(EU, "key", VALUE + index);
-        }
         return replica;
     }
 

@@ -1,0 +1,52 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The log's syncs are slow, but below the 2 s at which a disk counts as stalled. */
+class SlowDiskTest {
+    @ParameterizedTest
+    @CsvSource({"1100, 1100", "1200, 0"})
+    void survivorsWithSlowSyncsElectLeaders(int firstSyncMillis, int secondSyncMillis) {
+        FaultScript.run(script -> {
+            delaySyncs(script.getNode(EU, 1), firstSyncMillis);
+            delaySyncs(script.getNode(EU, 2), secondSyncMillis);
+            script.getNode(EU, 0).holdDown(true);
+            script.runForMillis(10_000);
+
+            for (int count = 0; count < 20; count++) {
+                script.write(EU, "key", "value " + count);
+            }
+            assertThat(script.countLedGroups(script.getNode(EU, 1)) + script.countLedGroups(script.getNode(EU, 2)))
+                    .isEqualTo(script.listGroups(script.getNode(EU, 1)).size());
+        });
+    }
+
+    @Test
+    void busyGroupWithSlowSyncsReturnsToItsHome() {
+        FaultScript.run(script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            long groupCount = script.countLedGroups(home);
+            home.holdDown(true);
+            script.runForMillis(2_000);
+            delaySyncs(script.getNode(EU, 1), 1_100);
+            delaySyncs(script.getNode(EU, 2), 1_100);
+            home.release();
+
+            for (int count = 0; count < 300; count++) {
+                script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
+                script.runForMillis(100);
+            }
+            assertThat(script.countLedGroups(home)).isEqualTo(groupCount);
+        });
+    }
+
+    private static void delaySyncs(SimulatedNode node, int delayMillis) {
+        node.getDevice().disk.delayQueues("log-commit", Duration.ofMillis(delayMillis));
+    }
+}
