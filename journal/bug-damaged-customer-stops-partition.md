@@ -1,4 +1,4 @@
-# One damaged customer stops the writes of its partition (open)
+# One damaged customer stopped the writes of its partition
 
 **Found by** a model that tested the known limits.
 
@@ -9,7 +9,15 @@ customers failed until the first returned, while `status` often reported `accept
 `JurisdictionHealth` counts reachable replicas with free space, and each newly elected leader counts until its first
 commit times out.
 
-**Fix.** Not fixed, and not attempted. Adopting the damaged header would let the replica acknowledge a write that it
-lacks. The merge needs a durable mark for a missing customer that also keeps the third replica's log.
+**Fix.** After 4 s, a voter that a quorum needs ends its merge without that customer. It logs a
+[marker](bug-merge-limit-stops-writes.md), keeps its older records, and goes on asking for a copy. Adopting the damaged header was
+rejected: it destroys an intact older state, and lets the replica acknowledge changes that it does not keep.
 
-**Test.** `DamagedPartitionTest`, whose two tests are expected to fail.
+The two replicas now drop entries that the absent one has, but does not know to be committed. They can be the customer's last intact
+copy. So a log's base also lists where earlier terms ended, for up to 1,024 terms, and a merge first commits the local entries that this covers.
+
+`accepts_writes` no longer counts a replica that must finish a merge first.
+
+**Test.** `DamagedPartitionTest`.
+
+**Cost.** A new field in the log's bases, in list replies and in a group's status. Writes still fail for the first 4 s.

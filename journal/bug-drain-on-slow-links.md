@@ -15,13 +15,21 @@ customer did not show the bug: it needs writes in several partitions and homes.
 
 **Cost.** Such a backlog shares its connection with copies. The effect on fast links was not measured.
 
-**Still open.** A copy takes half of a link. With writes at 60% of each link, their latency grew for 30 s, and 11 failed in
+## Above half of a link
+
+A copy took half of a link. With writes at 60% of each link, their latency grew for 30 s, and 11 failed in
 the simulator even with the fix. The test therefore has 45%, at which it also fails without the fix. At 75% no write failed
 in one run.
 
 A later series had one run per load. No write failed at 56%, and 1 to 12 did at each of 60, 64, 68, 72, 76 and 80%. At 84 and 88%,
-writes failed before the drain. `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` is expected to fail. It has seven loads,
+writes failed before the drain. `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` has seven loads,
 because the outcome at one load depends on the simulator's schedule.
 
 A model that tested this fix confirmed it on real processes, with one run per load: 93 of 4,500 writes timed out at 60%, and 174 of
-3,674 at 70%. Neither drain finished within its run. The inferred cause is that replication has no priority over copies on a link.
+3,674 at 70%. Neither drain finished within its run. The inferred cause is that replication had no priority over copies on a link.
+
+**Fix.** Copies and bulk backlogs to a region pause while the replication connection to it is slow, unless a quorum needs them. A
+priority among one shard's connections was rejected, because other shards and the drained node share the link. Pausing only copies passed
+at 72 and 70%, and failed at 68%: the backlog after a merge kept 4 MiB in flight. On a slow link it now has one chunk in flight.
+
+**Cost.** A drain or a catch-up on a loaded, slow link gets only the bandwidth that the writes leave.

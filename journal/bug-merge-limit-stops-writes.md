@@ -18,6 +18,25 @@ because its setup had already put about 310 entries into the new home's log, whi
 
 Cost: a merging shard may hold more entries in memory, and its checkpoints copy them.
 
-**Still open:** beyond the shard's limit, the group's writes wait for the merge or for the failed region. A fix must keep held
-entries on disk only, but a group reads its log only from memory.
-`CatchUpStreamTest.mergingFollowerCompletesQuorumWhenHeldChangesExceedMemory` is expected to fail.
+## Beyond the shard's limit
+
+The group's writes still stopped once 16 to 64 MiB, of any customer, had followed the first held change.
+
+At the limit, a follower now detaches the held changes from the log, so other customers' entries no longer count. Checkpoints log
+them again as entries of index 0. It drops the contents of those that two other regions have logged *and applied*, which leaves
+them as durable as if it had lagged. An acknowledgement alone was rejected: two merging followers could each drop what the other holds.
+
+Rejected on paper: paging the log to a file, and storing held changes as records. Each needed another path for erasure, and a
+checkpoint or a restart would still have loaded them. Discarding detached changes in a recovery was rejected, because it loses writes that survived.
+
+The first version slowed catch-up. The limit had also freed the link for the copy, and with a writer at half of the link's rate the
+copy did not end in 200 s. So dropping is suspended once the changed keys have taken more chunks than the scan, unless a quorum needs the follower.
+
+In `CatchUpStreamTest`, `mergingFollowerCompletesQuorumWhenHeldChangesExceedMemory` and `otherCustomersWriteBeyondTheLimitBehindAHeldChange`
+show it. Two more tests cover a restart and a recovery with detached changes.
+
+Cost: entries of index 0 in log format 5, and new fields in claims and list replies.
+
+**Still open:** if the copied customers themselves write more than the limit while a second region is down, their group's writes wait
+for the copy or for that region. Only the leader and this follower have those changes, so a fix must keep them on disk only.
+`CatchUpStreamTest.copiedCustomerWritesBeyondTheLimitWhileARegionIsDown` is expected to fail.

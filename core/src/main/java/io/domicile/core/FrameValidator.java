@@ -51,6 +51,9 @@ final class FrameValidator {
             case ERASURE_REQUEST ->
                 partitions.belongsToShard(
                         Positions.getDigest(message.getErasureRequest().getCustomer()));
+            case LIST_REPLY ->
+                message.getListReply().getDetachedChangesList().stream()
+                        .allMatch(change -> change.getHome() >= 0 && change.getHome() < Topology.REGION_COUNT);
             default -> true;
         };
     }

@@ -138,6 +138,7 @@ final class OperatorCommands {
                 .setEndsReconciliation(
                         group.isReconciling() && !group.getMembership().getReconciling())
                 .setElectable(group.isElectable())
+                .setAwaitsMerge(group.isAwaitingMerge())
                 .setMembership(group.getMembership())
                 .setLastTerm(group.getLastTerm())
                 .setLastIndex(group.getLastIndex())
@@ -145,7 +146,10 @@ final class OperatorCommands {
         Leader leadership = group.getLeader();
         Topology.Replica leader = group.getRemoteLeader();
         if (leadership != null) {
-            status.setLeading(true).setLeaderRegion(localShard.getRegion()).setCaughtUp(leadership.isServing());
+            status.setLeading(true)
+                    .setLeaderRegion(localShard.getRegion())
+                    .setCaughtUp(leadership.isServing()
+                            && partition.getDetachedChanges().isEmpty());
             Quorums.listVoters(group.getMembership()).forEach(voter -> status.addQuorumNodeIds(voter.getNodeId()));
         } else if (leader != null) {
             status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());

@@ -49,4 +49,7 @@ public interface Network {
      * Returns 0 if every connection to that node is fast, idle or silent.
      */
     long getBacklogMillis(int nodeId);
+
+    /** Returns whether {@link Lane#REPLICATION} to {@code nodeId} is slow, in the sense of {@link #getBacklogMillis}. */
+    boolean hasReplicationBacklog(int nodeId);
 }

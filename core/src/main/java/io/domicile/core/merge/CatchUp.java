@@ -196,7 +196,7 @@ public final class CatchUp {
     }
 
     private void advanceMerge(Merge current, Consumer<Boolean> onFinished) {
-        current.tick();
+        current.tick(repair::isStalled);
         if (current.isCopied()) {
             current.cancelSteps();
             merge = null;

@@ -23,11 +23,6 @@ final class CopyPriority {
     }
 
     static WorkClass selectMergeClass(Partition partition, RemoteReplica peer) {
-        for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
-            if (other.id() != peer.id() && other.peer().isHealthy()) {
-                return WorkClass.CATCH_UP;
-            }
-        }
-        return WorkClass.QUORUM_RECOVERY;
+        return partition.getReplicas().hasHealthyReplicaBesides(peer) ? WorkClass.CATCH_UP : WorkClass.QUORUM_RECOVERY;
     }
 }

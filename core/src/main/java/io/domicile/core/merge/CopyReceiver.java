@@ -120,11 +120,13 @@ final class CopyReceiver {
         } else if (reply.getAborted()) {
             closeStream();
             flush();
+        } else if (reply.getPaused()) {
+            startStreamTimer();
         } else {
-            long importMillis = importing == null ? 0 : clock.getNowMillis() - importStartMillis;
-            replyTimer.start(
-                    clock.getNowMillis(),
-                    Math.clamp(importMillis / 2, STREAM_TIMEOUT_MILLIS, MAX_STREAM_TIMEOUT_MILLIS));
+            startStreamTimer();
+            if (reply.getOutpaced() && CopyPriority.selectMergeClass(partition, from) == WorkClass.CATCH_UP) {
+                partition.getDetachedChanges().suspendDropping();
+            }
             counters.count(Counter.COPY_FRAGMENTS_RECEIVED, data.getIncomplete() ? 1 : 0);
             if (data.getIndex() >= sent.stream().getTakenCount()) {
                 sent.stream().addChunk(reply);
@@ -207,6 +209,12 @@ final class CopyReceiver {
             customers.discardImport(importing);
             importing = null;
         }
+    }
+
+    private void startStreamTimer() {
+        long importMillis = importing == null ? 0 : clock.getNowMillis() - importStartMillis;
+        replyTimer.start(
+                clock.getNowMillis(), Math.clamp(importMillis / 2, STREAM_TIMEOUT_MILLIS, MAX_STREAM_TIMEOUT_MILLIS));
     }
 
     /** Chunks stay unacknowledged while checkpoints lag, so the disk sets the pace. */

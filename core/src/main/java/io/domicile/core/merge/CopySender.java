@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class CopySender {
     private static final long PROGRESS_TIMEOUT_MILLIS = CopyReceiver.MAX_STREAM_TIMEOUT_MILLIS;
 
+    /** A paused stream sends one chunk in this time, so that it ends under any load. */
+    private static final long MAX_PAUSE_MILLIS = PROGRESS_TIMEOUT_MILLIS / 2;
+
+    private static final long PAUSE_NOTICE_MILLIS = 300;
+
     /** The largest window, in multiples of {@link ShardSettings#chunkBytes}. */
     private static final int WINDOW_CHUNKS = 8;
 
@@ -56,11 +61,14 @@ final class CopySender {
     private final ReadAhead readAhead;
     private final ArrayDeque<RetainedBatch> retainedBatches = new ArrayDeque<>();
     private long session;
+    private long lastChunkMillis;
+    private long lastReplyMillis;
 
     /** Null unless a stream is open. */
     private @Nullable CopyRequest activeRequest;
 
     private int nextCustomerIndex;
+    private long lastScanChunkIndex;
 
     /** The customer that the last batch left incomplete. */
     private @Nullable Export openExport;
@@ -143,6 +151,10 @@ final class CopySender {
         stream.checkTimeout(peer.peer().getBacklogMillis());
         if (clock.getNowMillis() - stream.getProgressMillis() > PROGRESS_TIMEOUT_MILLIS) {
             closeStream();
+        } else if (isPaused()) {
+            if (clock.getNowMillis() - lastReplyMillis >= PAUSE_NOTICE_MILLIS) {
+                sendReply(createUnnumberedReply(request).setPaused(true).build());
+            }
         } else if (hasWork(request)) {
             wakeTask(request);
         }
@@ -167,14 +179,29 @@ final class CopySender {
             closeStream();
             return false;
         }
+        if (isPaused()) {
+            return false;
+        }
         if (!stream.hasDueChunk() && mayReadBatch(request)) {
             if (!readAhead.isBatchLoaded(byteCount -> tryReads(request, byteCount))) {
                 return false;
             }
             readBatch(request);
         }
+        lastChunkMillis = clock.getRecentMillis();
         counters.count(Counter.COPY_CHUNKS_REPEATED, stream.sendDueChunk((reply, _) -> sendReply(reply)) ? 1 : 0);
         return hasWork(request);
+    }
+
+    /** Changed keys do not pause, or a copy could never overtake the writer whose appends fill the link. */
+    private boolean isPaused() {
+        return !isSendingChangedKeys()
+                && clock.getRecentMillis() - lastChunkMillis < MAX_PAUSE_MILLIS
+                && partition.getReplicas().mustPauseCatchUp(peer);
+    }
+
+    private boolean isSendingChangedKeys() {
+        return openExport != null && openExport.isScanned();
     }
 
     private boolean hasWork(CopyRequest request) {
@@ -183,7 +210,7 @@ final class CopySender {
 
     /** Changed keys are read ahead of the window, so that the copy overtakes a busy writer. */
     private boolean mayReadBatch(CopyRequest request) {
-        if (openExport != null && openExport.isScanned()) {
+        if (isSendingChangedKeys()) {
             return stream.getUnacknowledgedBytes() < 2 * maxWindowBytes;
         }
         return nextCustomerIndex < request.getCustomersCount() && stream.hasRoom();
@@ -191,6 +218,7 @@ final class CopySender {
 
     private void readBatch(CopyRequest request) {
         int firstCustomerIndex = nextCustomerIndex;
+        lastScanChunkIndex = isSendingChangedKeys() ? lastScanChunkIndex : stream.getNextIndex();
         List<CustomerChunk> chunks = new ArrayList<>();
         Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
         do {
@@ -207,6 +235,7 @@ final class CopySender {
                 data -> CopyReply.newBuilder()
                         .setSlot(request.getSlot())
                         .setData(data)
+                        .setOutpaced(isSendingChangedKeys() && data.getIndex() > 2 * lastScanChunkIndex)
                         .addAllChunks(data.getIncomplete() ? List.of() : chunks)
                         .build());
         retainedBatches.add(new RetainedBatch(firstCustomerIndex, stream.getNextIndex()));
@@ -311,6 +340,7 @@ final class CopySender {
     }
 
     private void sendReply(CopyReply reply) {
+        lastReplyMillis = clock.getRecentMillis();
         peer.sendBulk(PeerMessage.newBuilder().setCopyReply(reply));
     }
 

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
@@ -51,6 +52,19 @@ final class ListResponder {
         for (RaftGroup group : partition.getGroups()) {
             reply.addApplied(group.describeApplied());
             reply.addTerms(group.getTerm());
+        }
+        reply.setReconciling(request.getReconciling() || partition.isReconciling());
+        CustomerPosition cursor = request.getLastDetached();
+        reply.addAllDetachedChanges(partition
+                .getDetachedChanges()
+                .listChanges(
+                        Positions.getDigest(cursor),
+                        cursor.getSequence(),
+                        settings.chunkBytes(),
+                        reply.getReconciling()));
+        if (reply.getDetachedChangesCount() > 0) {
+            peer.sendBulk(PeerMessage.newBuilder().setListReply(reply));
+            return;
         }
         IndexPage page = new IndexPage(store, first, last, 2 * IndexPage.computeRequestSize(settings));
         listings.put(peer, new Listing(peer.getSession(), request, reply, page));

@@ -12,7 +12,9 @@ import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.DetachedChange;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.protocol.wire.ListRequest;
 import io.domicile.protocol.wire.PeerMessage;
@@ -67,6 +69,7 @@ final class Merge {
     private @Nullable IndexPage localPage;
 
     private ListRequest.@Nullable Builder listRequest;
+    private CustomerPosition lastDetached = Positions.create(Digest.MIN, 0);
     private long requestId;
     private int unansweredCount;
 
@@ -74,6 +77,9 @@ final class Merge {
     private int repeatedCount;
 
     private int failedCopyCount;
+
+    /** The merge needs customers that the peer itself still lacks. */
+    private boolean awaitsPeerGaps;
 
     Merge(
             LocalShard localShard,
@@ -108,6 +114,7 @@ final class Merge {
     boolean isAbandoned() {
         return peer.getSession() != session
                 || !peer.isReachable()
+                || (awaitsPeerGaps && partition.isReconciling())
                 || unansweredCount > MAX_UNANSWERED_LIST_REQUESTS
                 || partition.getReplicas().hasLeft(peer.id());
     }
@@ -134,8 +141,15 @@ final class Merge {
         requestId = 0;
         unansweredCount = 0;
         if (firstPage == null) {
-            firstPage = page.toBuilder().clearCustomers().build();
+            firstPage = page.toBuilder().clearCustomers().clearDetachedChanges().build();
         }
+        if (page.getDetachedChangesCount() > 0) {
+            page.getDetachedChangesList().forEach(change -> receiveDetachedChange(change, page.getReconciling()));
+            sendListRequest(listRequest);
+            return;
+        }
+        // The indexes of the first page cover no change that the peer detaches later.
+        lastDetached = Positions.create(Digest.MAX, Long.MAX_VALUE);
         unrequested.addAll(page.getCustomersList());
         Digest last = page.getHasMore()
                 ? Positions.getDigest(page.getCustomersList().getLast())
@@ -145,7 +159,11 @@ final class Merge {
         task.wakeTask();
     }
 
-    void tick() {
+    /** {@code isStalled} selects the customers that only damaged replicas have offered. */
+    void tick(Predicate<Digest> isStalled) {
+        if (tryCommitPrefixes() && isNeededForQuorum()) {
+            skipCustomers(isStalled);
+        }
         CustomerPosition next = missing.peek();
         if (next != null && unrequested.isEmpty() && isMissing(next) && !window.isQueued(Positions.getDigest(next))) {
             repeatedCount = missing.size();
@@ -167,11 +185,57 @@ final class Merge {
     /** Adopts the indexes that the peer had applied before its first page. The copies must be durable. */
     void raiseBases() {
         if (firstPage != null) {
+            for (int home = 0; home < partition.getGroups().size(); home++) {
+                partition
+                        .getDetachedChanges()
+                        .detachChanges(home, firstPage.getApplied(home).getIndex());
+            }
+            partition.getDetachedChanges().persistChanges();
             for (RaftGroup group : partition.getGroups()) {
                 // A leader of an older term than the peer's may lack the entries up to the base.
                 group.observeTerm(firstPage.getTerms(group.getHome()));
                 group.raiseBase(firstPage.getApplied(group.getHome()));
             }
+        }
+    }
+
+    /** Outside a recovery some replica can fill the gap, and a rebuilt one must not be trusted before it has the result. */
+    private void receiveDetachedChange(DetachedChange detached, boolean isReconciling) {
+        Change change = detached.getChange();
+        lastDetached = Positions.create(
+                new Digest(change.getDigestHigh(), change.getDigestLow()),
+                change.getHeader().getSequence());
+        if (isReconciling) {
+            partition.getDetachedChanges().adoptChange(change, detached.getHome());
+        } else {
+            awaitsPeerGaps = true;
+            unrequested.add(lastDetached);
+        }
+    }
+
+    private boolean tryCommitPrefixes() {
+        if (firstPage == null) {
+            return false;
+        }
+        boolean areCommitted = true;
+        for (RaftGroup group : partition.getGroups()) {
+            areCommitted &=
+                    group.tryCommitPrefix(firstPage.getApplied(group.getHome()), firstPage.getTerms(group.getHome()));
+        }
+        return areCommitted;
+    }
+
+    private boolean isNeededForQuorum() {
+        return CopyPriority.selectMergeClass(partition, peer) == WorkClass.QUORUM_RECOVERY
+                && partition.isVoting()
+                && !partition.isReconciling();
+    }
+
+    /** Leaves markers for the next stalled customers, whose older records stay as they are. */
+    private void skipCustomers(Predicate<Digest> isStalled) {
+        while (!missing.isEmpty() && isStalled.test(Positions.getDigest(missing.peek()))) {
+            CustomerPosition position = missing.remove();
+            partition.getDetachedChanges().addMarker(Positions.getDigest(position), position.getSequence());
         }
     }
 
@@ -239,7 +303,10 @@ final class Merge {
         listTimer.start(clock.getNowMillis(), LIST_TIMEOUT_MILLIS);
         unansweredCount++;
         requestId = random.nextLong(1, Long.MAX_VALUE);
-        peer.sendBulk(PeerMessage.newBuilder().setListRequest(request.setRequestId(requestId)));
+        peer.sendBulk(PeerMessage.newBuilder()
+                .setListRequest(request.setRequestId(requestId)
+                        .setLastDetached(lastDetached)
+                        .setReconciling(partition.isReconciling())));
     }
 
     private boolean isMissing(CustomerPosition position) {

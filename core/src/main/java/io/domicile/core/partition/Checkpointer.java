@@ -347,6 +347,7 @@ public final class Checkpointer {
     private void addMark() {
         long position = log.roll();
         partitions.getGroups().forEach(group -> group.getCompactor().beginCheckpoint());
+        partitions.getAll().forEach(partition -> partition.getDetachedChanges().persistChanges());
         peers.persistDisks();
         incarnations.persist();
         steadyClock.persistRanges();

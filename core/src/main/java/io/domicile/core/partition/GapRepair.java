@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
+import java.util.List;
 import java.util.SequencedCollection;
 
 /**
@@ -50,6 +51,17 @@ final class GapRepair {
                 .setHeader(header)
                 .setLostChangeCount(header.getSequence() - previous.getSequence() - 1)
                 .build();
+    }
+
+    /** Like {@link #createRepair}, where {@code held} may start with markers, which stand for lost changes. */
+    static Change createDetachedRepair(CustomerHeader previous, SequencedCollection<Held> held) {
+        List<Held> survivors =
+                held.stream().dropWhile(each -> each.change().getScrubbed()).toList();
+        Change.Builder repair = createRepair(previous, survivors.isEmpty() ? held : survivors).toBuilder();
+        if (survivors.isEmpty() && Customers.isResident(previous)) {
+            repair.getHeaderBuilder().setPlacement(LossMarks.markLoss(previous, previous.getPlacement()));
+        }
+        return repair.build();
     }
 
     /** Only a creation, a re-home or an arrival changes the owner. Each leaves a resident without an undecided move. */

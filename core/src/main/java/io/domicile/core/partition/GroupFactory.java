@@ -71,13 +71,21 @@ public final class GroupFactory {
         return raftSettings.retainedLogBytes();
     }
 
-    RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
-        ReplicaSet replicas = partition.getReplicas();
+    void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry) {
+        entryWriter.appendEntry(createIdentity(replicas, home), DetachedChanges.NO_INDEX, entry);
+    }
+
+    private GroupIdentity createIdentity(ReplicaSet replicas, int home) {
         Replica localReplica = new Replica(replicas.getLocalId(), localShard.getNodeId(), localShard.getRegion());
         // The two other regions alternate between a shard's partitions, so that a takeover splits the load.
         boolean ranksAscending =
                 replicas.getPartition() / localShard.getTopology().shardCount() % 2 == 0;
-        GroupIdentity groupIdentity = new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
+        return new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
+    }
+
+    RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
+        ReplicaSet replicas = partition.getReplicas();
+        GroupIdentity groupIdentity = createIdentity(replicas, home);
         GroupHost groupHost =
                 new GroupHost(localShard, counters, health, partition, home, listener, partitions, loopScheduler);
         return new RaftGroup(

@@ -109,6 +109,22 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public void detachHeldEntries(long redundantIndex) {
+        partition.getDetachedChanges().detachChanges(home, Long.MAX_VALUE);
+        partition.getDetachedChanges().dropContents(home, Math.min(redundantIndex, getAppliedIndex()));
+    }
+
+    @Override
+    public long getDetachedBytes() {
+        return partition.getDetachedChanges().getByteCount(home);
+    }
+
+    @Override
+    public boolean hasDetachedEntries() {
+        return !partition.getDetachedChanges().isEmpty();
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return listener.hasBacklogCapacity();
     }

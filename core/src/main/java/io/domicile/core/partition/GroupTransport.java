@@ -94,4 +94,9 @@ final class GroupTransport implements Transport {
     public long getSlowSyncMillis(Replica replica) {
         return 2 * replicas.resolve(replica).peer().getSlowSyncMillis();
     }
+
+    @Override
+    public boolean mustPauseCatchUp(Replica replica) {
+        return replicas.mustPauseCatchUp(replicas.resolve(replica));
+    }
 }

@@ -1,12 +1,16 @@
 package io.domicile.core.partition;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
+import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -14,11 +18,26 @@ import java.util.function.Predicate;
 /** The committed changes of a partition that cannot be applied yet. */
 final class HeldChanges {
     record Held(Change change, int home, long index, long heldAtMillis) {
+        Digest getDigest() {
+            return new Digest(change.getDigestHigh(), change.getDigestLow());
+        }
+
+        long getSequence() {
+            return change.getHeader().getSequence();
+        }
+
+        int estimateBytes() {
+            return Math.max(change.getSerializedSize(), MIN_CHANGE_BYTES);
+        }
+
         /** Returns the sequence number of the state to which the change applies. */
         long getPreviousSequence() {
             return change.getHeader().getSequence() - change.getSequenceOffset() - change.getLostChangeCount() - 1;
         }
     }
+
+    /** About the memory of a change without contents. */
+    private static final int MIN_CHANGE_BYTES = 256;
 
     /** A recovery logs a sequence number in several logs. A change that can be applied precedes its scrubbed twins. */
     private static final Comparator<Held> ORDER = Comparator.<Held>comparingLong(
@@ -28,7 +47,22 @@ final class HeldChanges {
             .thenComparingLong(Held::index);
 
     private final Map<Digest, TreeSet<Held>> changesBySequence = new LinkedHashMap<>();
-    private final List<TreeSet<Long>> indexesByHome = List.of(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+    private final List<TreeMap<Long, Held>> indexesByHome = List.of(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+
+    /** The changes that are not in {@link #indexesByHome}. See {@link DetachedChanges}. */
+    private final TreeSet<Held> detachedChanges =
+            new TreeSet<>(Comparator.comparing(Held::getDigest).thenComparing(ORDER));
+
+    private final long[] detachedBytesByHome = new long[Topology.REGION_COUNT];
+
+    static Change createMarker(Digest digest, long sequence) {
+        return Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(CustomerHeader.newBuilder().setSequence(sequence))
+                .setScrubbed(true)
+                .build();
+    }
 
     /** Returns the held changes of each customer, in sequence order. */
     Map<Digest, ? extends SequencedCollection<Held>> getAll() {
@@ -39,18 +73,58 @@ final class HeldChanges {
         return !changesBySequence.isEmpty() && changesBySequence.containsKey(digest);
     }
 
-    /** Returns the lowest held index of a group's log, or {@link Long#MAX_VALUE}. */
+    /** Returns the lowest held index of a group's log that is not detached, or {@link Long#MAX_VALUE}. */
     long getFirstIndex(int home) {
         return indexesByHome.get(home).isEmpty()
                 ? Long.MAX_VALUE
-                : indexesByHome.get(home).first();
+                : indexesByHome.get(home).firstKey();
     }
 
+    /** The change is detached at once if another one of its customer is. */
     void add(Digest digest, Change change, int home, long index, long nowMillis) {
+        Held held = new Held(change, home, index, nowMillis);
+        SortedSet<Held> following = getDetachedAfter(digest, 0);
+        if (!following.isEmpty() && following.first().getDigest().equals(digest)) {
+            addDetached(held);
+        } else {
+            addToCustomer(held);
+            indexesByHome.get(home).put(index, held);
+        }
+    }
+
+    /** Returns false if {@code held} is detached already. */
+    boolean addDetached(Held held) {
+        addToCustomer(held);
+        boolean isNew = detachedChanges.add(held);
+        detachedBytesByHome[held.home()] += isNew ? held.estimateBytes() : 0;
+        return isNew;
+    }
+
+    void detachChanges(int home, long throughIndex) {
+        Map<Long, Held> changes = indexesByHome.get(home).headMap(throughIndex, true);
+        changes.values().forEach(this::addDetached);
+        changes.clear();
+    }
+
+    /** Returns the detached changes in the order of digest and sequence number. */
+    SortedSet<Held> getDetached() {
+        return detachedChanges;
+    }
+
+    SortedSet<Held> getDetachedAfter(Digest digest, long sequence) {
+        return detachedChanges.isEmpty()
+                ? detachedChanges
+                : detachedChanges.tailSet(new Held(createMarker(digest, sequence), Topology.REGION_COUNT, 0, 0));
+    }
+
+    long getDetachedBytes(int home) {
+        return detachedBytesByHome[home];
+    }
+
+    private void addToCustomer(Held held) {
         changesBySequence
-                .computeIfAbsent(digest, _ -> new TreeSet<>(ORDER))
-                .add(new Held(change, home, index, nowMillis));
-        indexesByHome.get(home).add(index);
+                .computeIfAbsent(held.getDigest(), _ -> new TreeSet<>(ORDER))
+                .add(held);
     }
 
     /** Removes the customer's changes in sequence order for as long as {@code consumer} accepts them. */
@@ -58,7 +132,11 @@ final class HeldChanges {
         TreeSet<Held> changes = changesBySequence.getOrDefault(digest, new TreeSet<>(ORDER));
         while (!changes.isEmpty() && consumer.test(changes.first())) {
             Held held = changes.removeFirst();
-            indexesByHome.get(held.home()).remove(held.index());
+            if (detachedChanges.remove(held)) {
+                detachedBytesByHome[held.home()] -= held.estimateBytes();
+            } else {
+                indexesByHome.get(held.home()).remove(held.index());
+            }
         }
         if (changes.isEmpty()) {
             changesBySequence.remove(digest);

@@ -58,6 +58,7 @@ public final class Partition {
     private final long compactionBytes;
 
     private final HeldChanges heldChanges = new HeldChanges();
+    private final DetachedChanges detachedChanges;
 
     /** By home: the last entry that was applied, skipped or held. */
     private final long[] processedIndexes = new long[Topology.REGION_COUNT];
@@ -97,6 +98,12 @@ public final class Partition {
         this.waitList = waitList;
         this.listener = listener;
         freeSpace = new FreeSpace(health, replicas);
+        detachedChanges = new DetachedChanges(
+                clock,
+                counters,
+                customers,
+                heldChanges,
+                (entry, home) -> groupFactory.appendDetachedEntry(replicas, home, entry));
         compactionBytes = groupFactory.getRetainedLogBytes() / COMPACTIONS_PER_RETAINED_LOG;
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             RaftGroup group = groupFactory.createGroup(this, home, freeSpace);
@@ -180,6 +187,10 @@ public final class Partition {
         return listener.isMergeRunning(this);
     }
 
+    public DetachedChanges getDetachedChanges() {
+        return detachedChanges;
+    }
+
     public boolean hasHeldChanges() {
         return !heldChanges.getAll().isEmpty();
     }
@@ -190,7 +201,10 @@ public final class Partition {
         heldChanges.getAll().forEach((digest, held) -> {
             CustomerHeader header = customers.getHeader(digest);
             if (getOwner(header).equals(owner)) {
-                repairs.add(GapRepair.createRepair(header, held));
+                repairs.add(
+                        heldChanges.getDetached().contains(held.getFirst())
+                                ? GapRepair.createDetachedRepair(header, held)
+                                : GapRepair.createRepair(header, held));
             }
         });
         return repairs;
@@ -211,7 +225,7 @@ public final class Partition {
     public Set<Digest> listUncommittedCustomers() {
         Set<Digest> digests = new HashSet<>();
         for (RaftGroup group : groups) {
-            long lastIndex = group.isBehindLeaderBase() ? 0 : group.getLastIndex();
+            long lastIndex = group.hasObsoleteSuffix() ? 0 : group.getLastIndex();
             for (long entryIndex = group.getCommitIndex() + 1; entryIndex <= lastIndex; entryIndex++) {
                 PartitionEntry entry = new PartitionEntry().wrap(group.readEntry(entryIndex, new Slice()));
                 if (entry.hasChange()) {
@@ -276,6 +290,7 @@ public final class Partition {
 
     /** Asks for copies of the customers whose gaps have stayed open. */
     public void fillGaps() {
+        detachedChanges.applyRestoredChanges(this::applyHeld);
         boolean isCatchingUp = !isLeadingAnyGroup()
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
         long nowMillis = clock.getNowMillis();

@@ -14,6 +14,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
@@ -99,6 +100,12 @@ public final class ReplicaLifecycle {
                 record.getPartition(),
                 record.hasPreviousReplicaId() ? record.getPreviousReplicaId() : record.getReplicaId());
         if (partition == null) {
+            return;
+        }
+        if (record.hasEntry() && record.getEntry().getIndex() == DetachedChanges.NO_INDEX) {
+            PartitionEntry entry =
+                    new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry()));
+            partition.getDetachedChanges().restoreChange(entry.getChange().toMessage(), record.getHome());
             return;
         }
         switch (record.getBodyCase()) {
@@ -253,6 +260,7 @@ public final class ReplicaLifecycle {
         previous.getGroups()
                 .forEach(group ->
                         group.replayInto(successor.getGroup(group.getHome()).getReplayer()));
+        previous.getDetachedChanges().copyChangesTo(successor.getDetachedChanges());
         return successor;
     }
 

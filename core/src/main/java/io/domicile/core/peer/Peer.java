@@ -203,6 +203,10 @@ public final class Peer {
         return durability.getSlowSyncMillis() + (isHealthy() ? slowSyncMillis : 0);
     }
 
+    public boolean hasReplicationBacklog() {
+        return network.hasReplicationBacklog(nodeId);
+    }
+
     public void recordReply(HeartbeatReply reply) {
         lastReplyMillis = clock.getNowMillis();
         healthy = reply.getHealthy();

@@ -57,6 +57,26 @@ public final class ReplicaSet implements ReplicaDirectory {
         return partition;
     }
 
+    public boolean hasHealthyReplicaBesides(RemoteReplica excluded) {
+        for (RemoteReplica other : getListedOthers()) {
+            if (other.id() != excluded.id() && other.peer().isHealthy()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether replication waits on the link to the region of {@code target}, which no quorum needs. */
+    public boolean mustPauseCatchUp(RemoteReplica target) {
+        for (RemoteReplica other : getListedOthers()) {
+            if (other.peer().getRegion() == target.peer().getRegion()
+                    && other.peer().hasReplicationBacklog()) {
+                return hasHealthyReplicaBesides(target);
+            }
+        }
+        return false;
+    }
+
     public int getLocalId() {
         return localId;
     }

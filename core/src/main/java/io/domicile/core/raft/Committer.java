@@ -26,6 +26,11 @@ final class Committer {
         return backlogEndIndex > log.getCommitIndex();
     }
 
+    /** Returns an index up to which every entry has taken effect. */
+    long getEffectiveIndex() {
+        return stateMachine.hasDetachedEntries() ? 0 : stateMachine.getAppliedIndex();
+    }
+
     boolean hasLongBacklog() {
         return backlogEndIndex - log.getCommitIndex() > settings.backlogEntryCount();
     }

@@ -170,7 +170,14 @@ final class Election {
                 .mapToLong(transport::getSlowSyncMillis)
                 .max()
                 .orElse(0);
-        return clock.getNowMillis() - slowSyncMillis >= deadlineMillis;
+        // A voter that loses its disk may recover without the term of any other candidate, so those votes must expire
+        // first.
+        boolean isEstablishedVoter = members.isLocalVoter()
+                && !state.getMembership().hasIncoming()
+                && log.getMembership(log.getCommitIndex()).getVersion()
+                        == state.getMembership().getVersion();
+        return clock.getNowMillis()
+                >= deadlineMillis + (phase != Phase.VOTE || isEstablishedVoter ? slowSyncMillis : 0);
     }
 
     private boolean hasWonPhase() {

@@ -33,6 +33,7 @@ final class Follower {
 
     private long claimRound;
     private long replicatedIndex;
+    private long redundantIndex;
     private boolean caughtUp;
 
     /** The commit index in the last append. */
@@ -76,6 +77,7 @@ final class Follower {
                 && caughtUp
                 && !committer.hasLongBacklog()
                 && !state.isRecovering()
+                && !stateMachine.hasDetachedEntries()
                 && !stateMachine.isMerging();
     }
 
@@ -104,10 +106,12 @@ final class Follower {
             claimSession = transport.getSession(from);
             claimRound = round;
             replicatedIndex = claim.getReplicatedIndex();
+            redundantIndex = Math.max(redundantIndex, Math.min(claim.getRedundantIndex(), claim.getCommitIndex()));
             caughtUp = claim.getCaughtUp();
             state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
             committer.commitEntries(Math.min(claim.getCommitIndex(), log.getLastIndex()), 0);
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
+            reply.setAppliedIndex(state.isRecovering() ? 0 : committer.getEffectiveIndex());
             if (!caughtUp) {
                 int rateFactor = stateMachine.getBacklogRateFactor();
                 reply.setBacklogDeferred(rateFactor == 0).setBacklogRateFactor(rateFactor);
@@ -157,6 +161,11 @@ final class Follower {
             return;
         }
         boolean isBacklog = append.getCommitIndex() - log.getCommitIndex() > settings.backlogEntryCount();
+        if ((stateMachine.isMerging() || stateMachine.hasDetachedEntries())
+                && !state.isRecovering()
+                && exceedsHeldLimit()) {
+            stateMachine.detachHeldEntries(redundantIndex);
+        }
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
                 && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity())
                 && !isBlockedByMerge();
@@ -227,9 +236,12 @@ final class Follower {
      * entry of any log, so the refusal of further ones ends with it. A quorum may need this follower, so a group may use
      * the whole limit of the shard, and keeps a fraction of it when other groups have used it up.
      */
-    private boolean isBlockedByMerge() {
-        return stateMachine.isMerging()
-                && log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex())
+    boolean isBlockedByMerge() {
+        return stateMachine.isMerging() && exceedsHeldLimit();
+    }
+
+    private boolean exceedsHeldLimit() {
+        return log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex()) + stateMachine.getDetachedBytes()
                         > settings.retainedLogBytes() / RETAINED_BYTES_PER_HELD_BYTE
                 && stateMachine.countShardHeldBytes() > settings.retainedLogBytes();
     }

@@ -219,6 +219,7 @@ public final class Leader {
                         .setTerm(term)
                         .setCommitIndex(Math.min(log.getCommitIndex(), replicator.getMatchIndex()))
                         .setReplicatedIndex(getReplicatedIndex())
+                        .setRedundantIndex(replicator.isReadyFor(0) ? 0 : computeRedundantIndex(replicator))
                         .setSyncDelayMillis(slackMillis)
                         .setCaughtUp(replicator.isCaughtUp()));
             }
@@ -446,6 +447,15 @@ public final class Leader {
             return replicator.getQuorumIndex();
         }
         return replicaId == identity.getReplicaId() ? durableIndex : 0;
+    }
+
+    /** An acknowledgement alone does not count, or two followers could each drop an entry because the other holds it. */
+    private long computeRedundantIndex(Replicator receiver) {
+        return Quorums.computeQuorumValue(state.getMembership(), replicaId -> {
+            Replicator other = replicators.findReplicator(replicaId);
+            long appliedIndex = other != null ? other.getAppliedIndex() : committer.getEffectiveIndex();
+            return receiver.equals(other) ? 0 : Math.min(appliedIndex, getDurableIndex(replicaId));
+        });
     }
 
     private boolean commitsWithoutLaggingFollowers() {

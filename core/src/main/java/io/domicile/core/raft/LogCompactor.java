@@ -30,14 +30,14 @@ public final class LogCompactor {
         log = state.getLog();
     }
 
-    /** Returns the size of the entries that {@link #beginCheckpoint} would append. */
+    /** Returns the size of the entries that a checkpoint would append. */
     public long countUnappliedBytes() {
-        return log.countBytes(stateMachine.getAppliedIndex(), log.getLastIndex());
+        return log.countBytes(stateMachine.getAppliedIndex(), log.getLastIndex()) + stateMachine.getDetachedBytes();
     }
 
-    /** Returns the size of the committed entries above the applied index. */
+    /** Returns the size of the committed entries that have not taken effect. */
     public long countHeldBytes() {
-        return log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex());
+        return log.countBytes(stateMachine.getAppliedIndex(), log.getCommitIndex()) + stateMachine.getDetachedBytes();
     }
 
     /** Returns the size of the entries above the commit index. */
@@ -73,6 +73,7 @@ public final class LogCompactor {
         long replicatedIndex = replicatedIndexes.getAsLong();
         long unneededIndex = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
         log.compactThrough(log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes));
+        log.getTermHistory().removeBefore(replicatedIndex);
         // A new leader does not know the position of an absent follower, but its log starts no later than its
         // predecessor's.
         backlogDropped = log.getBaseIndex() > unneededIndex || (backlogDropped && log.getBaseIndex() > replicatedIndex);

@@ -168,6 +168,7 @@ final class PersistentState implements LogReplayer {
                 .setTerm(log.getTerm(index))
                 .setMembership(log.getMembership(index))
                 .addAllHolders(getHolders())
+                .addAllTermEnds(log.listTermEnds(index))
                 .build();
     }
 
@@ -196,7 +197,7 @@ final class PersistentState implements LogReplayer {
     /** Replaces the log by one that starts after {@code base}. */
     void resetLog(LogBase base) {
         base.getHoldersList().forEach(log.getHolders()::merge);
-        log.reset(base.getIndex(), base.getTerm(), base.getMembership());
+        adoptBase(base);
         storage.appendBase(base.toBuilder().setReset(true).build());
     }
 
@@ -232,15 +233,20 @@ final class PersistentState implements LogReplayer {
             return;
         }
         if (base.getReset() || base.getInitial()) {
-            log.reset(base.getIndex(), base.getTerm(), base.getMembership());
+            adoptBase(base);
         } else if (base.getIndex() == log.getBaseIndex()) {
             log.setBaseState(base.getTerm(), base.getMembership());
         } else if (log.contains(base.getIndex(), base.getTerm())) {
             log.compactThrough(base.getIndex());
             log.setBaseState(base.getTerm(), base.getMembership());
         } else if (base.getIndex() > log.getBaseIndex()) {
-            log.reset(base.getIndex(), base.getTerm(), base.getMembership());
+            adoptBase(base);
         }
+    }
+
+    private void adoptBase(LogBase base) {
+        log.reset(base.getIndex(), base.getTerm(), base.getMembership());
+        base.getTermEndsList().forEach(log.getTermHistory()::addTermEnd);
     }
 
     void persistHardState() {

@@ -62,6 +62,11 @@ public final class RaftGroup implements EntryReader {
     private final LogCompactor compactor;
     private @Nullable Leader leader;
 
+    /** The term of the last entry when {@link #tryCommitPrefix} found the uncommitted ones obsolete, and its index. */
+    private long obsoleteTerm;
+
+    private long obsoleteIndex;
+
     public RaftGroup(
             GroupIdentity identity,
             RaftSettings settings,
@@ -433,6 +438,34 @@ public final class RaftGroup implements EntryReader {
             stepDown();
             state.setTermAndVote(term, PersistentState.NO_VOTE);
         }
+    }
+
+    /**
+     * Commits the entries of this log that a peer's {@code base} covers, since they may be the last intact copy of their
+     * changes. Returns false while some wait for their slice.
+     */
+    public boolean tryCommitPrefix(LogBase base, long peerTerm) {
+        long index = log.findCommittedIndex(base);
+        if (index > log.getCommitIndex() && leader == null) {
+            observeTerm(peerTerm);
+            committer.commitEntries(index, 0);
+        }
+        boolean isCommitted = log.getCommitIndex() >= index;
+        if (isCommitted && index < base.getIndex()) {
+            obsoleteTerm = log.getLastTerm();
+            obsoleteIndex = log.getLastIndex();
+        }
+        return isCommitted;
+    }
+
+    /** Returns whether the uncommitted entries of this log are known never to be committed. */
+    public boolean hasObsoleteSuffix() {
+        return obsoleteIndex == log.getLastIndex() && obsoleteTerm == log.getLastTerm();
+    }
+
+    /** Returns whether this follower acknowledges no write until its merge ends. */
+    public boolean isAwaitingMerge() {
+        return leader == null && (follower.isBehindLeaderBase() || follower.isBlockedByMerge());
     }
 
     /** Adopts a peer's applied index, once the state machine durably holds everything that the peer had applied. */

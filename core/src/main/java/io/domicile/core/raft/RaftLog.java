@@ -4,10 +4,15 @@ import static io.domicile.core.raft.Invariants.checkInvariant;
 
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.TermEnd;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}. Committed ones are never replaced. */
@@ -15,6 +20,7 @@ final class RaftLog implements EntryReader {
     private final GroupIdentity identity;
     private final EntryRing entries = new EntryRing();
     private final HolderSet holders = new HolderSet();
+    private final TermHistory termHistory = new TermHistory();
 
     /** The memberships by the index from which they hold; the first is at or below the base. */
     private final TreeMap<Long, Membership> memberships = new TreeMap<>();
@@ -149,6 +155,9 @@ final class RaftLog implements EntryReader {
         if (!uncommittedHolders.isEmpty()) {
             uncommittedHolders.headMap(index, true).clear();
         }
+        if (getTerm(index) != baseTerm) {
+            forEachTermEnd(index, termHistory::addTermEnd);
+        }
         baseTerm = getTerm(index);
         entries.removeThrough(index);
     }
@@ -157,6 +166,7 @@ final class RaftLog implements EntryReader {
         checkInvariant(
                 index >= commitIndex, identity, "new base index %d is below commit index %d", index, commitIndex);
         entries.resetBase(index);
+        termHistory.removeBefore(Long.MAX_VALUE);
         memberships.clear();
         uncommittedHolders.clear();
         setBaseState(term, membership);
@@ -167,6 +177,43 @@ final class RaftLog implements EntryReader {
         baseTerm = term;
         memberships.put(getBaseIndex(), membership);
         lastMembership = getMembership(getLastIndex());
+    }
+
+    TermHistory getTermHistory() {
+        return termHistory;
+    }
+
+    /** Lists the known ends of the terms before that of {@code index}. */
+    List<TermEnd> listTermEnds(long index) {
+        List<TermEnd> termEnds = new ArrayList<>(termHistory.listTermEnds());
+        forEachTermEnd(index, termEnds::add);
+        return termEnds;
+    }
+
+    /** Returns the highest index of this log that is committed according to a peer's {@code base}, or the commit index. */
+    long findCommittedIndex(LogBase base) {
+        long index = Math.min(getLastIndex(), base.getIndex());
+        if (index > commitIndex) {
+            Map<Long, Long> endIndexesByTerm = new HashMap<>(Map.of(base.getTerm(), base.getIndex()));
+            base.getTermEndsList().forEach(end -> endIndexesByTerm.put(end.getTerm(), end.getIndex()));
+            // A committed entry follows all that the leader of its term wrote before it.
+            while (index > commitIndex && index > endIndexesByTerm.getOrDefault(getTerm(index), 0L)) {
+                index--;
+            }
+        }
+        return Math.max(index, commitIndex);
+    }
+
+    private void forEachTermEnd(long endIndex, Consumer<TermEnd> visitor) {
+        long endTerm = getTerm(endIndex);
+        for (long index = getBaseIndex(); getTerm(index) != endTerm; index++) {
+            if (getTerm(index) > 0 && getTerm(index) != getTerm(index + 1)) {
+                visitor.accept(TermEnd.newBuilder()
+                        .setTerm(getTerm(index))
+                        .setIndex(index)
+                        .build());
+            }
+        }
     }
 
     long getOwnerKey(long index) {

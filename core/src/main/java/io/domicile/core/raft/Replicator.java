@@ -35,6 +35,9 @@ final class Replicator {
 
     private static final long MIN_RETENTION_BYTES = 1 << 20;
 
+    /** For this long after a link was slow, a backlog has one chunk in flight, so that a pause frees the link soon. */
+    private static final long SLOW_LINK_MILLIS = 5_000;
+
     private final Replica replica;
     private final long term;
     private final RaftSettings settings;
@@ -59,6 +62,7 @@ final class Replicator {
     private long largeEntryIndex;
 
     private long lastHintIndex = -1;
+    private long appliedIndex;
 
     /** The last index at the previous grant of the pacer. */
     private long pacedLastIndex;
@@ -79,6 +83,7 @@ final class Replicator {
     private long sampledLastIndex;
     private long nextSampleMillis;
     private long retainUntilMillis;
+    private long slowLinkUntilMillis;
 
     /** The follower is merging, or reading the entries that were appended during its merge. */
     private boolean merging;
@@ -143,6 +148,10 @@ final class Replicator {
 
     long getQuorumIndex() {
         return quorumIndex;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
     }
 
     long getBacklogMillis() {
@@ -257,6 +266,7 @@ final class Replicator {
         pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
         returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
+        appliedIndex = reply.getAppliedIndex();
         healthySinceMillis =
                 transport.isHealthy(replica) ? Math.min(healthySinceMillis, clock.getNowMillis()) : NOT_READY;
         boolean ready = reply.getReady() && transport.isHealthy(replica);
@@ -308,6 +318,9 @@ final class Replicator {
             if (!transport.isReachable(replica)) {
                 pacer.resetSchedule();
             }
+        }
+        if ((probing || isLagging()) && getBacklogMillis() > 0) {
+            slowLinkUntilMillis = nowMillis + SLOW_LINK_MILLIS;
         }
         if ((probing || quorumIndex < nextIndex - 1) && replyTimer.isExpired(nowMillis, getBacklogMillis())) {
             setProbing(true);
@@ -377,6 +390,10 @@ final class Replicator {
             if (!isLarge && isLargeEntryInFlight()) {
                 break;
             }
+            if (isLarge && isLagging() && transport.mustPauseCatchUp(replica)) {
+                retainUntilMillis = clock.getRecentMillis() + RETENTION_MILLIS;
+                break;
+            }
             long chunkBytes = Math.min(Math.min(settings.chunkBytes(), windowBytes), limitBytes - sentBytes);
             Append.Builder append = prepareAppend();
             do {
@@ -403,7 +420,8 @@ final class Replicator {
     }
 
     private long getWindowBytes() {
-        long windowBytes = (long) WINDOW_CHUNKS * settings.chunkBytes();
+        boolean isSlowBacklog = isLagging() && clock.getRecentMillis() < slowLinkUntilMillis;
+        long windowBytes = (isSlowBacklog ? 1L : WINDOW_CHUNKS) * settings.chunkBytes();
         return isLagging()
                 ? Math.min(
                         windowBytes,

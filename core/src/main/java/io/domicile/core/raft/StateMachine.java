@@ -20,8 +20,20 @@ public interface StateMachine {
     /** Returns the multiple of the normal rate at which a busy leader should send missed entries. It may be 0. */
     int getBacklogRateFactor();
 
-    /** Returns the index up to which every entry has taken effect. */
+    /** Returns the index up to which every entry has taken effect, or is detached. */
     long getAppliedIndex();
+
+    /**
+     * Takes over the committed entries that cannot take effect yet, so that the log may drop them. It need not keep those
+     * up to {@code redundantIndex}, which two other regions have logged and applied.
+     */
+    void detachHeldEntries(long redundantIndex);
+
+    /** Returns the size of this group's detached entries. */
+    long getDetachedBytes();
+
+    /** Returns whether any group of this state machine has detached entries. */
+    boolean hasDetachedEntries();
 
     /**
      * Returns null, or an entry to store instead of {@code entry}. That differs only in its payload, is not longer, and

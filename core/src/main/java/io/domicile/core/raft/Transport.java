@@ -45,4 +45,7 @@ public interface Transport {
 
     /** Returns by how much slow syncs may delay a message of {@link #sendWhenDurable} and its reply together. */
     long getSlowSyncMillis(Replica replica);
+
+    /** Returns whether a backlog for {@code replica} must leave a slow link to the messages of other groups. */
+    boolean mustPauseCatchUp(Replica replica);
 }

@@ -110,6 +110,7 @@ final class InventoryResponder {
             }
             if (query.leader().isConfirmedAfter(query.arrivalMillis())
                     && query.partition().getAppliedIndex(query.group()) >= query.index()
+                    && query.partition().getDetachedChanges().isEmpty()
                     && hasAllCustomers.test(query.group())) {
                 border.sendReply(query.message(), BorderMessage.newBuilder().setInventoryReply(createReply(query)));
                 return;

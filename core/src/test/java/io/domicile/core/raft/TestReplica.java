@@ -287,6 +287,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean mustPauseCatchUp(Replica replica) {
+        return false;
+    }
+
+    @Override
     public long getSlowSyncMillis(Replica replica) {
         return 0;
     }
@@ -400,6 +405,21 @@ final class TestReplica
     @Override
     public long countShardHeldBytes() {
         return 0;
+    }
+
+    @Override
+    public void detachHeldEntries(long redundantIndex) {
+        throw new AssertionError("the replica holds no entries");
+    }
+
+    @Override
+    public long getDetachedBytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean hasDetachedEntries() {
+        return false;
     }
 
     @Override

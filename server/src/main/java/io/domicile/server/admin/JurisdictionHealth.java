@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * The state of one jurisdiction, as its shards report it.
  *
  * @param serving every group of customers has a leader that a majority of the regions follows
- * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions
+ * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions,
+ *     neither of which must finish a merge first
  * @param survivesRegionLoss it serves, and every group has a caught-up voter with free space in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
@@ -147,7 +148,10 @@ public record JurisdictionHealth(
                 .forEach(node -> problems.add("%s has %d damaged customers, %d of them on every replica"
                         .formatted(node.name(), node.damagedCustomerCount(), node.unrepairableCustomerCount())));
         if (serving && !acceptsWrites) {
-            problems.add("writes are refused until two regions have free space");
+            problems.add(
+                    nodes.stream().anyMatch(NodeHealth::diskFull)
+                            ? "writes are refused until two regions have free space"
+                            : "some writes are refused until a second region has caught up");
         }
         if (needsRecovery) {
             problems.add(
@@ -194,8 +198,12 @@ public record JurisdictionHealth(
         Map<Integer, Set<Integer>> regionsByPartition = new HashMap<>();
         for (RecoveryProcedure.Report answer : listAnswers(topology, reports)) {
             if (!answer.status().getDiskFull()) {
-                answer.status()
-                        .getGroupsList()
+                Set<Integer> mergingPartitions = answer.status().getGroupsList().stream()
+                        .filter(GroupStatus::getAwaitsMerge)
+                        .map(GroupStatus::getPartition)
+                        .collect(Collectors.toSet());
+                answer.status().getGroupsList().stream()
+                        .filter(group -> !mergingPartitions.contains(group.getPartition()))
                         .forEach(group -> regionsByPartition
                                 .computeIfAbsent(group.getPartition(), _ -> new HashSet<>())
                                 .add(answer.region()));

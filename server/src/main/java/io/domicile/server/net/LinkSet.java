@@ -93,6 +93,12 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
         return destination == null ? 0 : destination.getBacklogMillis();
     }
 
+    boolean hasBacklog(int nodeId, int lane) {
+        Destination destination = destinationsByNodeId.get(nodeId);
+        OutboundLink link = destination == null ? null : destination.linksByLane.get(lane);
+        return link != null && link.getBacklogMillis() > 0;
+    }
+
     void updateTopology(Topology update) {
         topology = update;
         closeDestinations((nodeId, _) -> !isMember(nodeId));

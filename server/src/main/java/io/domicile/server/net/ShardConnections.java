@@ -56,6 +56,11 @@ public final class ShardConnections implements Network {
     }
 
     @Override
+    public boolean hasReplicationBacklog(int nodeId) {
+        return peers.hasBacklog(nodeId, Lane.REPLICATION.ordinal());
+    }
+
+    @Override
     public long getBacklogMillis(int nodeId) {
         return Math.max(peers.getBacklogMillis(nodeId), border == null ? 0 : border.getBacklogMillis(nodeId));
     }

@@ -119,6 +119,11 @@ final class MemoryNode implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean hasReplicationBacklog(int targetNodeId) {
+        return false;
+    }
+
+    @Override
     public long getBacklogMillis(int targetId) {
         return 0;
     }

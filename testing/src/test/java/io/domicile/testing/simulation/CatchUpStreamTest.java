@@ -4,10 +4,12 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +102,8 @@ class CatchUpStreamTest {
             SimulatedNode replica = rehomeDuringMerge(script, 4 * CHUNK_COUNT, VALUE, 100);
 
             assertThat(script.getCounter(replica, "customers_copied")).isZero();
-            assertThat(script.getCounter(replica, "entries_held") * CHUNK_BYTES)
+            assertThat((script.getCounter(replica, "entries_held") - script.getCounter(replica, "held_entries_dropped"))
+                            * CHUNK_BYTES)
                     .isBetween(1L, 2 * SETTINGS.retainedLogBytes());
             script.waitUntilSettled();
             script.runForMillis(1_000);
@@ -114,9 +117,97 @@ class CatchUpStreamTest {
     }
 
     @Test
-    @ExpectedToFail("Held entries stay in memory, so a follower at its limit acknowledges none until its merge ends")
     void mergingFollowerCompletesQuorumWhenHeldChangesExceedMemory() {
         FaultScript.run(SETTINGS, CatchUpStreamTest::assertCommitDuringMerge);
+    }
+
+    @Test
+    void otherCustomersWriteBeyondTheLimitBehindAHeldChange() {
+        FaultScript.runWithNeighbors(1, SETTINGS, script -> {
+            SimulatedNode replica = writeBehindHeldChange(script);
+
+            assertThat(script.getCounter(replica, "customers_copied")).isZero();
+        });
+    }
+
+    @Test
+    void detachedChangeSurvivesARestartAndTheLossOfItsLeader() {
+        FaultScript.runWithNeighbors(1, SETTINGS.withBufferBytes(50_000, 5_000), script -> {
+            SimulatedNode replica = writeBehindHeldChange(script);
+            script.getNode(EU, 1).holdDown(true);
+            replica.holdDown(true);
+            replica.release();
+            script.getNode(EU, 0).release();
+
+            script.waitUntil(() -> script.call(EU, script.createGet("key")).hasTransaction());
+            assertThat(script.read(EU, "key")).isEqualTo("last");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryUsesDetachedChanges(boolean keepsEarlierChanges) {
+        FaultScript.runWithNeighbors(1, SETTINGS.withBufferBytes(50_000, 5_000), script -> {
+            SimulatedNode replica = writeBehindHeldChange(script);
+            script.getNode(EU, 1).holdDown(true);
+            script.getNode(EU, 1).replaceDevice(true);
+            if (keepsEarlierChanges) {
+                script.getNode(EU, 0).markUntrusted();
+            } else {
+                script.getNode(EU, 0).replaceDevice(true);
+            }
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            script.recoverJurisdiction(EU, endLoss);
+
+            if (keepsEarlierChanges) {
+                assertThat(script.cluster.listNodes(EU))
+                        .allMatch(node -> readValue(script, node, "key").equals("last"));
+            } else {
+                assertThat(readValue(script, replica, "key")).isEqualTo("last");
+                assertThat(script.call(EU, script.createGet("key")).hasFailure())
+                        .isTrue();
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Held changes that no third region has must stay in memory",
+            withExceptions = KnownBugException.class)
+    void copiedCustomerWritesBeyondTheLimitWhileARegionIsDown() {
+        FaultScript.run(SETTINGS, script -> {
+            rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 1);
+            script.getNode(EU, 0).holdDown(false);
+            for (int index = 0; index < 30; index++) {
+                KnownBugException.throwIf(
+                        script.call(EU, script.createPut("key", VALUE + index)).hasFailure(),
+                        "write " + index + " failed");
+            }
+        });
+    }
+
+    /** Returns a merging replica that holds the value "last" while {@code eu-1} is down, and has applied much behind it. */
+    private static SimulatedNode writeBehindHeldChange(FaultScript script) {
+        Customer neighbor = script.neighbors.getFirst();
+        script.await(script.startUnrecordedCall(neighbor.createRequest()
+                .setRehome(Rehome.newBuilder().setHome(1).setPinned(true))
+                .build()));
+        script.runForMillis(500);
+        SimulatedNode replica = rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 30);
+        script.getNode(EU, 0).holdDown(true);
+        script.write(EU, "key", "last");
+        Request.Builder write = neighbor.createRequest();
+        write.getTransactionBuilder()
+                .addOperationsBuilder()
+                .setType(OperationType.OPERATION_TYPE_PUT)
+                .setKey(ByteString.copyFromUtf8("key"))
+                .setValue(ByteString.copyFromUtf8(VALUE));
+        for (int count = 0; count < 200; count++) {
+            assertThat(script.await(script.startUnrecordedCall(write.build())).hasTransaction())
+                    .isTrue();
+        }
+        return replica;
     }
 
     private static void assertCommitDuringMerge(FaultScript script) {

@@ -12,28 +12,21 @@ import io.domicile.server.admin.JurisdictionHealth;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One customer is damaged on {@code eu-1}, while {@code eu-2} is down and {@code eu-3} needs a copy of it. */
 class DamagedPartitionTest {
     @Test
-    @ExpectedToFail(
-            value = "The lagging replica acknowledges nothing until it has every customer",
-            withExceptions = KnownBugException.class)
     void acceptsWritesOfAnotherCustomer() {
         FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
             Response response = writeBesideDamagedCustomer(script);
 
-            KnownBugException.throwIf(
-                    response.hasFailure(),
-                    "a write failed: " + response.getFailure().getDetail());
+            assertThat(response.hasTransaction())
+                    .as(response.getFailure().getDetail())
+                    .isTrue();
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The verdict counts a replica that cannot acknowledge",
-            withExceptions = KnownBugException.class)
     void statusAgreesWithTheWrites() {
         FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
             boolean acceptsWrites = !writeBesideDamagedCustomer(script).hasFailure();
@@ -51,19 +44,64 @@ class DamagedPartitionTest {
                                 Optional.empty()))
                         .toList();
                 JurisdictionHealth health = JurisdictionHealth.create(script.cluster.maps.getTopology(), "eu", reports);
-                KnownBugException.throwIf(
-                        health.acceptsWrites() != acceptsWrites, "accepts_writes is " + health.acceptsWrites());
+                assertThat(health.acceptsWrites()).isEqualTo(acceptsWrites);
             }
         });
     }
 
-    private static Response writeBesideDamagedCustomer(FaultScript script) {
+    /** The last writes of the damaged customer are only in the log of {@code eu-2}, which the others have left behind. */
+    @Test
+    void returningReplicaRepairsTheCustomerFromItsLog() {
+        FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode damaged = script.getNode(EU, 0);
+            SimulatedNode lagging = script.getNode(EU, 2);
+            lagging.holdDown(true);
+            script.write(EU, "large", "v".repeat(2_600));
+            script.runForMillis(3_000);
+            script.write(EU, "key", "acknowledged");
+            script.getNode(EU, 1).holdDown(true);
+            // This entry is not committed, and causes a checkpoint.
+            script.askNode(damaged, createNeighborWrite(script, 2_600));
+            script.runForMillis(3_000);
+            damaged.holdDown(true);
+            damaged.getDevice().corruptRecords(script.customer);
+            damaged.release();
+            lagging.release();
+            script.runForMillis(20_000);
+
+            for (SimulatedNode node : List.of(lagging, damaged, lagging, damaged)) {
+                assertThat(script.await(script.startUnrecordedCall(createNeighborWrite(script, 2_600)))
+                                .hasTransaction())
+                        .isTrue();
+                script.runForMillis(3_000);
+                node.holdDown(true);
+                node.release();
+                script.runForMillis(3_000);
+                assertThat(script.call(EU, script.createGet("key")).hasFailure())
+                        .isTrue();
+            }
+            script.getNode(EU, 1).release();
+            script.waitUntilSettled();
+
+            assertThat(script.read(EU, "key")).isEqualTo("acknowledged");
+            script.call(EU, script.createRehome(2));
+            assertThat(script.read(EU, "key")).isEqualTo("acknowledged");
+        });
+    }
+
+    private static Request createNeighborWrite(FaultScript script, int valueBytes) {
         Request.Builder write = script.neighbors.getFirst().createRequest();
         write.getTransactionBuilder()
                 .addOperationsBuilder()
                 .setType(OperationType.OPERATION_TYPE_PUT)
-                .setKey(ByteString.copyFromUtf8("key"));
-        assertThat(script.await(script.startUnrecordedCall(write.build())).hasTransaction())
+                .setKey(ByteString.copyFromUtf8("key"))
+                .setValue(ByteString.copyFromUtf8("n".repeat(valueBytes)));
+        return write.build();
+    }
+
+    private static Response writeBesideDamagedCustomer(FaultScript script) {
+        Request write = createNeighborWrite(script, 0);
+        assertThat(script.await(script.startUnrecordedCall(write)).hasTransaction())
                 .isTrue();
         SimulatedNode damaged = script.getNode(EU, 0);
         script.getNode(EU, 2).holdDown(true);
@@ -77,6 +115,6 @@ class DamagedPartitionTest {
         damaged.release();
         script.getNode(EU, 2).release();
         script.runForMillis(20_000);
-        return script.await(script.startUnrecordedCall(write.build()));
+        return script.await(script.startUnrecordedCall(write));
     }
 }

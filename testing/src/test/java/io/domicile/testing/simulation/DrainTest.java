@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Drains the first node of a region onto a second one. */
 class DrainTest {
@@ -55,9 +53,6 @@ class DrainTest {
 
     /** Whether a write fails at one load depends on the schedule, so the test has several. */
     @Test
-    @ExpectedToFail(
-            value = "A copy takes half of a link that the writes need",
-            withExceptions = AssertionFailedError.class)
     void drainFailsNoWriteAboveHalfOfLinkBandwidth() {
         for (int loadPercent : List.of(72, 70, 68, 66, 64, 62, 60)) {
             checkDrainOverSlowLinks(loadPercent);
@@ -87,7 +82,6 @@ class DrainTest {
                     long startMillis = script.getNowMillis();
                     long failedCount =
                             countFailedWrites(script, valueBytes, () -> script.getNowMillis() - startMillis > 20_000);
-                    // It throws no AssertionFailedError, so an overloaded link does not count as the expected failure.
                     require(
                             failedCount == 0,
                             Invariant.LIVENESS,

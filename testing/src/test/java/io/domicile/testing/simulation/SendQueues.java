@@ -96,6 +96,13 @@ final class SendQueues {
         return ageMillis;
     }
 
+    boolean hasBacklog(int nodeId, int lane) {
+        return busyQueues.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().target().nodeId == nodeId
+                        && entry.getKey().lane() == lane
+                        && entry.getValue().isSlow);
+    }
+
     private void scheduleStep(Route route, Queue queue) {
         events.scheduleMillis(STEP_MILLIS, () -> {
             Machine to = route.target().machine;

@@ -188,6 +188,11 @@ class ShardFuzzTest {
             }
 
             @Override
+            public boolean hasReplicationBacklog(int targetNodeId) {
+                return false;
+            }
+
+            @Override
             public long getBacklogMillis(int target) {
                 return 0;
             }

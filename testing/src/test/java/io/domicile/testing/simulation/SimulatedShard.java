@@ -254,6 +254,11 @@ final class SimulatedShard implements Network {
     }
 
     @Override
+    public boolean hasReplicationBacklog(int nodeId) {
+        return sendQueues.hasBacklog(nodeId, Lane.REPLICATION.ordinal());
+    }
+
+    @Override
     public long getBacklogMillis(int nodeId) {
         return sendQueues.getBacklogMillis(nodeId);
     }
