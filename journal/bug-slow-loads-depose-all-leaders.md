@@ -10,4 +10,4 @@
 
 **Test.** `HungDiskTest.leadersStayWhileTheLoadsOfAllReplicasAreSlow`. `leaderWhoseLoadsHangStepsDown` still passes.
 
-**Cost.** `disk_stalls` no longer counts these cases.
+**Cost.** `disk_stalls` counts such a stall once per shard, not once per group.

@@ -120,7 +120,10 @@ public final class Shard {
     public void tick() {
         components.peers.flushDelayedAppends();
         components.partitions.tick();
+        boolean wereLoadsStalled = components.durability.areLoadsStalled();
         components.durability.checkProgress(components.clock.getNowMillis(), components.store.pollLoadProgress());
+        components.counters.count(
+                Counter.DISK_STALLS, components.durability.areLoadsStalled() && !wereLoadsStalled ? 1 : 0);
         components.heartbeats.recordTick();
         components.loopScheduler.tick();
         components.health.sampleLoad(components.clock.getNowMillis(), components.counters.getCount(Counter.REQUESTS));

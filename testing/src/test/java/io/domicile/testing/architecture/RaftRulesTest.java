@@ -28,7 +28,7 @@ class RaftRulesTest {
     /** Raft's own messages and records, and their envelopes. {@code Entry} is absent, since it holds the payload. */
     private static final String WIRE_TYPES =
             "PeerMessage|Append(Reply)?(OrBuilder)?|VoteRequest|VoteReply|TimeoutNow|Empty"
-                    + "|TermReply|Heartbeat|HeartbeatReply|Claim|ClaimReply|HardState|Trust|LogBase|Membership|Voter|Holder";
+                    + "|TermEnd|TermReply|Heartbeat|HeartbeatReply|Claim|ClaimReply|HardState|Trust|LogBase|Membership|Voter|Holder";
 
     @Test
     void dependsOnlyOnTimeAndItsOwnMessages() {

@@ -30,6 +30,7 @@ class HungDiskTest {
             script.runForMillis(4_000);
 
             assertThat(script.countLedGroups(leader)).isZero();
+            assertThat(script.getCounter(leader, "disk_stalls")).isPositive();
             assertThat(script.read(EU, "document/0")).isEqualTo(VALUE);
         });
     }
