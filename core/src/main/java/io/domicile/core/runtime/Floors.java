@@ -56,7 +56,7 @@ public record Floors(long version, long epoch, int attempt) {
                 .raiseCounters(header, placement);
     }
 
-    public void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement) {
+    private void raiseCounters(CustomerHeader.Builder header, Placement.Builder placement) {
         header.setVersion(Math.max(header.getVersion(), version));
         placement.setEpoch(Math.max(placement.getEpoch(), epoch)).setAttempt(Math.max(placement.getAttempt(), attempt));
     }
