@@ -10,6 +10,7 @@ import io.domicile.protocol.Clock;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -18,6 +19,7 @@ import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -52,6 +54,9 @@ final class IoWorker implements ClientNetwork {
     /** The largest capacity that the queue supports. */
     private static final int MAX_INBOX_SIZE = 1 << 29;
 
+    private static final Failure INBOX_FULL = Requests.createFailure(
+            FailureCode.FAILURE_CODE_OVERLOADED, "the client's I/O thread has too many requests to start");
+
     private final EventLoop loop;
     private final SharedTopology topology;
     private final TlsContexts tls;
@@ -66,6 +71,9 @@ final class IoWorker implements ClientNetwork {
 
     /** While it is set, {@link #flushBatch} will run, so new calls and responses need not wake the loop. */
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+
+    /** The loop's own calls that did not fit into the inbox. */
+    private final Queue<Call> excessCalls = new ArrayDeque<>();
 
     private final Map<ShardAddress, Connection> connections = new HashMap<>();
     private final Set<Integer> nodesReportedDown = new HashSet<>();
@@ -109,13 +117,27 @@ final class IoWorker implements ClientNetwork {
             return;
         }
         if (!inbox.offer(call)) {
-            call.reject(Requests.createFailure(
-                    FailureCode.FAILURE_CODE_OVERLOADED,
-                    "the client's I/O thread has " + inbox.size() + " requests to start"));
+            rejectExcessCall(call);
             return;
         }
 
         scheduleFlush(loop.inEventLoop());
+    }
+
+    /** On the loop, a callback that repeats the call would recurse without end, because only the loop drains the inbox. */
+    private void rejectExcessCall(Call call) {
+        if (loop.inEventLoop() && !isClosed) {
+            excessCalls.add(call);
+        } else {
+            call.reject(INBOX_FULL);
+        }
+    }
+
+    /** Calls that the callbacks add wait for the next tick. */
+    private void rejectDeferredCalls() {
+        for (int count = excessCalls.size(); count > 0; count--) {
+            excessCalls.remove().reject(INBOX_FULL);
+        }
     }
 
     /** Fails all calls and closes all connections. Any thread may call this. */
@@ -128,6 +150,7 @@ final class IoWorker implements ClientNetwork {
             connections.clear();
             // A flush that waits for its interval would be canceled when the loop shuts down.
             flushBatch();
+            rejectDeferredCalls();
         });
     }
 
@@ -186,6 +209,7 @@ final class IoWorker implements ClientNetwork {
     private void tick() {
         try {
             core.tick();
+            rejectDeferredCalls();
             core.setHostIsolated(isolationCheck.getAsBoolean());
         } catch (Throwable e) {
             // The loop would cancel a periodic task that throws. The message may quote contents.
