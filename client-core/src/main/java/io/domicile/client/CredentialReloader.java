@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.TlsContexts;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -38,8 +39,11 @@ final class CredentialReloader implements AutoCloseable {
         this.files = files;
         loadedContents = Credentials.readFileContents(files);
         tls = loadContexts(files);
-        executor.scheduleWithFixedDelay(
-                this::reloadChangedFiles, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        // A pipe can be read only once.
+        if (files.stream().allMatch(Files::isRegularFile)) {
+            executor.scheduleWithFixedDelay(
+                    this::reloadChangedFiles, CHECK_INTERVAL_SECONDS, CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
     TlsContexts getTls() {

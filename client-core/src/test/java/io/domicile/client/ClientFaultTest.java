@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoopGroup;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class ClientFaultTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 85", "1, 50", "100, 1500"})
+    @CsvSource({"100, 85", "1, 50", "100, 1500", "1000, 6000"})
     void completesCallsThatCallbacksRetryAtTheLimit(int maxOutstandingCount, int callCount) throws Exception {
         EventLoopGroup loops = EventLoops.createGroup("application", 1);
         List<CompletableFuture<Void>> results =
@@ -157,6 +158,28 @@ class ClientFaultTest {
         try (DomicileClient client =
                 builder.setCredentials(cluster.getFile("ca.pem"), file, file).build()) {
             assertThat(client.asBlocking().get("eu:1", "key").version()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void readsItsKeyFromAPipe() throws Exception {
+        ClientBuilder builder = cluster.createBuilder().setRequestTimeout(LONG_TIMEOUT);
+        // The process only holds the read end of the pipe, whose path is like that of a shell's process substitution.
+        Process holder = new ProcessBuilder("sleep", "600").start();
+        try {
+            try (OutputStream pipe = holder.getOutputStream()) {
+                Files.copy(cluster.getFile("operator.key"), pipe);
+            }
+            builder.setCredentials(
+                    cluster.getFile("ca.pem"),
+                    cluster.getFile("operator.pem"),
+                    Path.of("/proc/" + holder.pid() + "/fd/0"));
+
+            try (DomicileClient client = builder.build()) {
+                assertThat(client.asBlocking().get("eu:1", "key").version()).isEqualTo(1);
+            }
+        } finally {
+            holder.destroy();
         }
     }
 

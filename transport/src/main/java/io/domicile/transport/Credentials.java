@@ -58,12 +58,15 @@ public record Credentials(Path caFile, Path certificateFile, Path keyFile, Ident
         }
     }
 
-    /** Returns the bytes of {@code files}, to detect a change. An element is empty if its file is unreadable. */
+    /** Returns the bytes of {@code files}, to detect a change. An element is empty if its file is unreadable or a pipe. */
     public static List<Optional<ByteString>> readFileContents(List<Path> files) {
         List<Optional<ByteString>> contents = new ArrayList<>();
         for (Path file : files) {
             try {
-                contents.add(Optional.of(ByteString.copyFrom(Files.readAllBytes(file))));
+                contents.add(
+                        Files.isRegularFile(file)
+                                ? Optional.of(ByteString.copyFrom(Files.readAllBytes(file)))
+                                : Optional.empty());
             } catch (IOException reportedWhenLoaded) {
                 contents.add(Optional.empty());
             }
