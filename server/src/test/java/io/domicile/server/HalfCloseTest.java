@@ -2,6 +2,9 @@ package io.domicile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.client.BlockingClient;
+import io.domicile.client.Contents;
+import io.domicile.protocol.Limits;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +34,20 @@ class HalfCloseTest extends ClusterFixture {
                 }
             }
         }
+    }
+
+    @Test
+    void writesResponsesThatExceedTheSocketBuffer() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        BlockingClient client = nodes.openClient("eu-app").asBlocking();
+        client.createCustomer("eu:1", "eu-1");
+        client.put("eu:1", "k", Contents.ofUtf8("~".repeat(Limits.MAX_VALUE_BYTES)));
+
+        String responses =
+                sendAndHalfClose("GET /v1/customers/eu:1/records/k HTTP/1.1\r\nHost: node\r\n\r\n".repeat(3), false);
+
+        assertThat(responses.chars().filter(character -> character == '~').count())
+                .isEqualTo(3L * Limits.MAX_VALUE_BYTES);
     }
 
     private String sendAndHalfClose(String text, boolean sendsCloseNotify) throws IOException {

@@ -65,7 +65,9 @@ public final class EventLoops {
     }
 
     private static IoHandlerFactory createHandlerFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return Epoll.isAvailable()
+                ? executor -> new HalfCloseIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory();
     }
 
     private static EventLoopGroup createGroup(String name, int threadCount, IoHandlerFactory handlerFactory) {

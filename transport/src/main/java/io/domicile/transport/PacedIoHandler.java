@@ -1,25 +1,22 @@
 package io.domicile.transport;
 
-import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
-import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.locks.LockSupport;
 
 /** Delays the polls of another handler as a {@link PollPacer} decides. */
-final class PacedIoHandler implements IoHandler {
+final class PacedIoHandler extends ForwardingIoHandler {
     private static final FastThreadLocal<PacedIoHandler> HANDLER_OF_THREAD = new FastThreadLocal<>();
 
     /** A few microseconds, during which the core's other hardware thread runs at nearly full speed. */
     private static final int SPINS_PER_CLOCK_READING = 128;
 
-    private final IoHandler delegate;
     private final PollPacer pacer;
     private long spinNanos;
 
     PacedIoHandler(IoHandler delegate, PollPacer pacer) {
-        this.delegate = delegate;
+        super(delegate);
         this.pacer = pacer;
     }
 
@@ -64,7 +61,7 @@ final class PacedIoHandler implements IoHandler {
             DelayHandler.releaseDueFramesOfThread();
         }
         long startNanos = System.nanoTime();
-        int readyCount = delegate.run(pacer.isSpinning() ? NonBlockingContext.INSTANCE : context);
+        int readyCount = super.run(pacer.isSpinning() ? NonBlockingContext.INSTANCE : context);
         pacer.recordPoll(startNanos, readyCount);
         return readyCount;
     }
@@ -72,32 +69,7 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public void initialize() {
         HANDLER_OF_THREAD.set(this);
-        delegate.initialize();
-    }
-
-    @Override
-    public void prepareToDestroy() {
-        delegate.prepareToDestroy();
-    }
-
-    @Override
-    public void destroy() {
-        delegate.destroy();
-    }
-
-    @Override
-    public IoRegistration register(IoHandle handle) throws Exception {
-        return delegate.register(handle);
-    }
-
-    @Override
-    public void wakeup() {
-        delegate.wakeup();
-    }
-
-    @Override
-    public boolean isCompatible(Class<? extends IoHandle> handleType) {
-        return delegate.isCompatible(handleType);
+        super.initialize();
     }
 
     private static void spinUntil(long endNanos) {
