@@ -301,7 +301,7 @@ public final class RecoveryProcedure {
             foreignErasedDigests.forEach(
                     digest -> order.addForeignErasedDigests(digest.high()).addForeignErasedDigests(digest.low()));
         } else {
-            order.addAllPlans(plansByPartition.values()).addAllLostDisks(lostDisks);
+            order.setIncludesPlans(true).addAllPlans(plansByPartition.values()).addAllLostDisks(lostDisks);
             order.addAllRevokedUsers(Topology.User.encodeAll(revokedUsers));
         }
         return order.build();

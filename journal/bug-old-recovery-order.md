@@ -1,0 +1,13 @@
+# `region recover` of 0.2.0 never ended against newer nodes
+
+**Found by** a model that tested the clients.
+
+**Symptom.** The old command line printed "18 of 18 groups without a leader" until it was stopped.
+
+**Cause.** Its order has no plans. The nodes stored the empty list, and restarted no partition.
+
+**Fix.** An order says that it includes plans, and `RecoveryGuard` refuses one that does not, with both versions.
+
+**Test.** `CommandValidationTest.namesTheVersionOfARecoveryOrderWithoutPlans`.
+
+**Cost.** One field in the order. Operators must upgrade their command line.
