@@ -108,6 +108,8 @@ class MainTest {
         "customer erase eu:1 --timeout 5, needs --wait",
         "customer move eu:1 --home us-1 --wait --timeout -1, must not be negative",
         "move show id --timeout 5, needs --wait",
+        "customer erase eu:1 --receipt missing/receipt.json, writable directory",
+        "customer move eu:1 --home us-1 --receipt ., must be a file",
         "audit --config node.json --dir cluster, cannot be combined",
         "customer rehome eu:1 --home eu-1 --pinned --no-pinned, only once",
         "status extra --help, no other argument",

@@ -14,6 +14,7 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.HttpURLConnection;
@@ -25,8 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,7 +52,7 @@ public final class AdminClient implements AutoCloseable {
 
     private final String jurisdiction;
     private final Supplier<Topology> topologySource;
-    private final TlsContexts tls;
+    private final Transport transport;
     private final EventLoopGroup loops = EventLoops.createGroup("admin", 1);
     private volatile String preferredNode = "";
 
@@ -58,10 +61,25 @@ public final class AdminClient implements AutoCloseable {
             HttpCall.@Nullable Result response,
             @Nullable Throwable error) {}
 
+    /** Sends a request as {@link HttpCall#sendRequest} does. */
+    interface Transport {
+        CompletableFuture<HttpCall.Result> sendRequest(
+                EventLoop loop, Topology.Node node, String path, byte[] body, Runnable onSend);
+    }
+
     AdminClient(String jurisdiction, Supplier<Topology> topologySource, CredentialFiles files) {
+        this(jurisdiction, topologySource, createTransport(files));
+    }
+
+    AdminClient(String jurisdiction, Supplier<Topology> topologySource, Transport transport) {
         this.jurisdiction = jurisdiction;
         this.topologySource = topologySource;
-        tls = TlsContexts.createLocal(Credentials.load(files.ca(), files.cert(), files.key()));
+        this.transport = transport;
+    }
+
+    private static Transport createTransport(CredentialFiles files) {
+        TlsContexts tls = TlsContexts.createLocal(Credentials.load(files.ca(), files.cert(), files.key()));
+        return (loop, node, path, body, onSend) -> HttpCall.sendRequest(loop, tls, node, path, body, onSend);
     }
 
     /** Prefers the answer of a node that finds the jurisdiction serving, since another node may only be cut off. */
@@ -73,7 +91,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the first body that {@code isFinal} accepts, or else the first that any node has sent. */
     public byte[] fetchResource(String path, Predicate<byte[]> isFinal) {
-        return sendRequest(path, new byte[0], READ_TIMEOUT, HEDGE_DELAY, isFinal);
+        return sendRequest(path, new byte[0], READ_TIMEOUT, HEDGE_DELAY, isFinal, new AtomicInteger());
     }
 
     public <T> T executeRequest(AdminRequest request, Class<T> resultType) {
@@ -81,9 +99,28 @@ public final class AdminClient implements AutoCloseable {
             // Selects a node that has a quorum. One that is cut off would answer unavailable.
             fetchStatus();
         }
-        return StrictJson.parseUnbounded(
-                sendRequest("/v1/admin", StrictJson.encode(request), CHANGE_TIMEOUT, CHANGE_TIMEOUT, _ -> true),
-                resultType);
+        AtomicInteger unknownAttemptCount = new AtomicInteger();
+        try {
+            return StrictJson.parseUnbounded(
+                    sendRequest(
+                            "/v1/admin",
+                            StrictJson.encode(request),
+                            CHANGE_TIMEOUT,
+                            CHANGE_TIMEOUT,
+                            _ -> true,
+                            unknownAttemptCount),
+                    resultType);
+        } catch (CommandException e) {
+            if (AdminRequest.isRead(request)
+                    || unknownAttemptCount.get() == 0
+                    || e.getCode().equals(CommandException.OUTCOME_UNKNOWN)) {
+                throw e;
+            }
+            throw new CommandException(
+                    CommandException.OUTCOME_UNKNOWN,
+                    "an attempt may have taken effect, so repeat the command: " + e.getMessage(),
+                    e);
+        }
     }
 
     @Override
@@ -94,7 +131,12 @@ public final class AdminClient implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The queue receives every result and error.
     private byte[] sendRequest(
-            String path, byte[] body, Duration timeout, Duration hedgeDelay, Predicate<byte[]> isFinal) {
+            String path,
+            byte[] body,
+            Duration timeout,
+            Duration hedgeDelay,
+            Predicate<byte[]> isFinal,
+            AtomicInteger unknownAttemptCount) {
         Iterator<Topology.Node> nodes = listCandidates().iterator();
         BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
         List<String> errors = new ArrayList<>();
@@ -104,7 +146,8 @@ public final class AdminClient implements AutoCloseable {
         for (int pendingCount = 0; nodes.hasNext() || pendingCount > 0; ) {
             if (nodes.hasNext()) {
                 Topology.Node node = nodes.next();
-                HttpCall.sendRequest(loops.next(), tls, node, path, body)
+                transport
+                        .sendRequest(loops.next(), node, path, body, unknownAttemptCount::incrementAndGet)
                         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                         .whenComplete((response, error) -> answers.add(new Answer(node, response, error)));
                 pendingCount++;
@@ -124,7 +167,12 @@ public final class AdminClient implements AutoCloseable {
             } else if (response.status() != HttpURLConnection.HTTP_OK) {
                 ProblemJson problem = StrictJson.parse(response.body(), ProblemJson.class);
                 refusal = new CommandException(problem.code(), problem.detail());
-                boolean isLocalRefusal = response.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                boolean isUnknown = problem.code().equals(CommandException.OUTCOME_UNKNOWN);
+                if (!isUnknown) {
+                    unknownAttemptCount.decrementAndGet();
+                }
+                boolean isLocalRefusal = isUnknown
+                        || response.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
                         || response.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code();
                 if (!isLocalRefusal || System.nanoTime() - startNanos > FAILOVER_TIMEOUT.toNanos()) {
                     throw refusal;

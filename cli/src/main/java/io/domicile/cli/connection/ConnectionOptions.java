@@ -3,6 +3,7 @@ package io.domicile.cli.connection;
 import static io.domicile.cli.console.CommandException.requireArgument;
 
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.ClientBuilder;
@@ -133,7 +134,9 @@ public final class ConnectionOptions {
     public void saveTopology(Topology updated) throws IOException {
         Path directory = findDirectory().orElse(null);
         if (directory != null) {
-            ClusterDirectory.open(directory).saveTopology(updated);
+            CommandFiles.writeAfterChange(
+                    "the command took effect, and repeating it updates the directory",
+                    () -> ClusterDirectory.open(directory).saveTopology(updated));
         }
     }
 

@@ -32,19 +32,21 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     private final TlsContexts tls;
     private final FullHttpRequest request;
+    private final Runnable onSend;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
     record Result(int status, byte[] body) {}
 
-    private HttpCall(TlsContexts tls, FullHttpRequest request) {
+    private HttpCall(TlsContexts tls, FullHttpRequest request, Runnable onSend) {
+        this.onSend = onSend;
         this.tls = tls;
         this.request = request;
     }
 
-    /** Sends a GET if {@code body} is empty, and otherwise a POST. */
+    /** Sends a GET if {@code body} is empty, and otherwise a POST. {@code onSend} runs before the request leaves. */
     static CompletableFuture<Result> sendRequest(
-            EventLoop loop, TlsContexts tls, Topology.Node node, String path, byte[] body) {
+            EventLoop loop, TlsContexts tls, Topology.Node node, String path, byte[] body, Runnable onSend) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 body.length == 0 ? HttpMethod.GET : HttpMethod.POST,
@@ -53,7 +55,7 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
         request.headers()
                 .set("Host", NetUtil.toSocketAddressString(node.host(), node.httpPort()))
                 .setInt("Content-Length", body.length);
-        HttpCall call = new HttpCall(tls, request);
+        HttpCall call = new HttpCall(tls, request, onSend);
         Dialer.dialHost(loop, node.host(), node.httpPort(), call::initChannel).addListener(dialing -> {
             if (!dialing.isSuccess()) {
                 call.result.completeExceptionally(dialing.cause());
@@ -72,6 +74,7 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
                     != Role.NODE) {
                 throw new HandshakeException("the server's certificate is not a node's");
             } else {
+                onSend.run();
                 context.writeAndFlush(request);
             }
         }

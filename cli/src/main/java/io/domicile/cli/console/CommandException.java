@@ -16,6 +16,9 @@ public final class CommandException extends RuntimeException {
     /** A node, port or file that the command needs cannot be used now. */
     public static final String UNAVAILABLE = "unavailable";
 
+    /** The command may or may not have taken effect. */
+    public static final String OUTCOME_UNKNOWN = "outcome_unknown";
+
     /** The command ran to its end, and a result that it verifies is wrong. */
     public static final String CHECK_FAILED = "check_failed";
 

@@ -14,6 +14,12 @@ import java.util.stream.Stream;
 
 /** File operations that several commands share. They throw {@link UncheckedIOException}. */
 public final class CommandFiles {
+    /** Operations on files. */
+    @FunctionalInterface
+    public interface FileAction {
+        void run() throws IOException;
+    }
+
     private CommandFiles() {}
 
     public static <T> T readJson(Path file, Class<T> type) {
@@ -40,6 +46,18 @@ public final class CommandFiles {
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Runs the file operations that follow a change in the cluster. Their failure is {@code io_error}, because the other
+     * codes would say that the command had no effect.
+     */
+    public static void writeAfterChange(String advice, FileAction action) {
+        try {
+            action.run();
+        } catch (IOException | UncheckedIOException | CommandException | IllegalArgumentException e) {
+            throw new CommandException("io_error", Problems.create(e).detail() + "; " + advice, e);
         }
     }
 

@@ -99,18 +99,16 @@ public final class CustomerCommand {
             StartedMove started;
             if (!placementOptions.idempotencyKey().equals(Contents.EMPTY)) {
                 // The key travels with the customer, so the jurisdiction that answers need not be the source.
-                started = router.route(customer.id, starter);
-                if (options.isWaiting()) {
-                    started = new StartedMove(
-                            MoveCommand.findSource(router, started.move().moveId()), started.move());
-                }
+                Move move = router.route(customer.id, starter).move();
+                options.printStartedMove(console, moveId -> MoveCommand.readMove(router, moveId), move);
+                return;
             } else if (router.listJurisdictions().size() == 1) {
                 started = starter.apply(
                         router.getClient(router.listJurisdictions().getFirst()).asBlocking());
             } else {
                 started = startMoveAtSource(router, customer.id, home, starter);
             }
-            options.printStartedMove(console, started.source(), started.move());
+            options.printStartedMove(console, started.source()::getMove, started.move());
         }
     }
 
@@ -124,7 +122,7 @@ public final class CustomerCommand {
                     customer.id,
                     client -> new StartedMove(
                             client, client.eraseCustomer(customer.id, placement.createPlacementOptions())));
-            options.printStartedMove(console, started.source(), started.move());
+            options.printStartedMove(console, started.source()::getMove, started.move());
         }
     }
 

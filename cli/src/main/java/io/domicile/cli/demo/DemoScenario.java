@@ -115,7 +115,8 @@ final class DemoScenario {
         progress.accept("5/6 Moving the customer to br-1 and erasing it from eu");
         addCheck("before the move, the customer's bytes were in the files of eu", isMarkerStoredIn("eu"));
         long startNanos = System.nanoTime();
-        Move move = MoveWaiter.waitUntilFinished(eu, eu.startMove(CUSTOMER, "br-1"), MOVE_TIMEOUT, this::reportDetail);
+        Move move = MoveWaiter.waitUntilFinished(
+                eu::getMove, eu.startMove(CUSTOMER, "br-1"), MOVE_TIMEOUT, this::reportDetail);
         long doneMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
 
         progress.accept("6/6 Checking the result");

@@ -3,6 +3,7 @@ package io.domicile.cli.deploy;
 import io.domicile.cli.connection.AdminClient;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
@@ -12,7 +13,6 @@ import io.domicile.server.NodeConfig;
 import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -70,14 +70,18 @@ public record NodeInstaller(
         return Router.connectDirectory(directory, region, Role.ADMIN, UnaryOperator.identity());
     }
 
-    private List<Topology.Node> installNodes(Topology updated, List<NodeAddress> addresses) throws IOException {
-        ClusterProvisioner provisioner = new ClusterProvisioner(directory.saveTopology(updated), memoryMib, logFile);
-        List<Topology.Node> nodes = new ArrayList<>();
-        for (NodeAddress address : addresses) {
-            Topology.Node node = MapEdits.requireNode(updated, address.name());
-            provisioner.provisionAddedNode(node);
-            nodes.add(node);
-        }
+    private List<Topology.Node> installNodes(Topology updated, List<NodeAddress> addresses) {
+        List<Topology.Node> nodes = addresses.stream()
+                .map(address -> MapEdits.requireNode(updated, address.name()))
+                .toList();
+        CommandFiles.writeAfterChange(
+                "the catalog lists the new nodes, and repeating the command writes their files", () -> {
+                    ClusterProvisioner provisioner =
+                            new ClusterProvisioner(directory.saveTopology(updated), memoryMib, logFile);
+                    for (Topology.Node node : nodes) {
+                        provisioner.provisionAddedNode(node);
+                    }
+                });
         return nodes;
     }
 }

@@ -69,7 +69,7 @@ public final class MoveCommand {
             @Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
             FoundMove found = findMove(router, moveId);
-            options.printMove(console, found.source(), found.move());
+            options.printMove(console, found.source()::getMove, found.move());
         }
     }
 
@@ -79,14 +79,14 @@ public final class MoveCommand {
             @Mixin MoveOptions options,
             @Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
-            BlockingClient source = findSource(router, moveId);
-            options.printMove(console, source, source.abortMove(moveId));
+            BlockingClient source = findMove(router, moveId).source();
+            options.printMove(console, source::getMove, source.abortMove(moveId));
         }
     }
 
-    /** Returns the client of the jurisdiction in which the move started. */
-    public static BlockingClient findSource(Router router, String moveId) {
-        return findMove(router, moveId).source();
+    /** Returns the status of a move whose source is unknown. */
+    public static Move readMove(Router router, String moveId) {
+        return findMove(router, moveId).move();
     }
 
     /** A move id does not name its source, and only the source knows the move. */

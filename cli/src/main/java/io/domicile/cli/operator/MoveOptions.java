@@ -4,13 +4,14 @@ import io.domicile.cli.console.CheckedOptions;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
-import io.domicile.client.BlockingClient;
 import io.domicile.client.Move;
 import io.domicile.server.pki.MoveJson;
 import io.domicile.server.pki.ReceiptJson;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
@@ -35,6 +36,11 @@ public final class MoveOptions implements CheckedOptions {
 
     @Override
     public Optional<String> findConflict(ParseResult arguments) {
+        if (receiptFile != null
+                && (Files.isDirectory(receiptFile)
+                        || !Files.isWritable(receiptFile.toAbsolutePath().resolveSibling(".")))) {
+            return Optional.of("--receipt " + receiptFile + " must be a file in an existing, writable directory");
+        }
         return arguments.hasMatchedOption("--timeout") && (timeoutSeconds < 0 || (!shouldWait && receiptFile == null))
                 ? Optional.of("--timeout must not be negative, and needs --wait or --receipt")
                 : Optional.empty();
@@ -45,16 +51,17 @@ public final class MoveOptions implements CheckedOptions {
     }
 
     /** Like {@link #printMove}, and fails if the move has been aborted. */
-    public void printStartedMove(Console console, BlockingClient source, Move move) {
-        if (printMove(console, source, move).state() == Move.State.ABORTED) {
+    public void printStartedMove(Console console, Function<String, Move> moveReader, Move move) {
+        if (printMove(console, moveReader, move).state() == Move.State.ABORTED) {
             throw new CommandException("move_aborted", "move " + move.moveId() + " was aborted; the customer stays");
         }
     }
 
     /** Waits if asked to, prints the move and writes its receipt. Returns the status that it printed. */
-    Move printMove(Console console, BlockingClient source, Move move) {
+    Move printMove(Console console, Function<String, Move> moveReader, Move move) {
         Move latest = isWaiting()
-                ? MoveWaiter.waitUntilFinished(source, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
+                ? MoveWaiter.waitUntilFinished(
+                        moveReader, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
                 : move;
         MoveJson json = MoveJson.of(latest);
         console.printResult(
@@ -68,7 +75,11 @@ public final class MoveOptions implements CheckedOptions {
             if (json.receipt() == null) {
                 throw new CommandException("move_aborted", "move " + move.moveId() + " was aborted and has no receipt");
             }
-            CommandFiles.writeJson(receiptFile, json.receipt());
+            Path file = receiptFile;
+            ReceiptJson receipt = json.receipt();
+            CommandFiles.writeAfterChange(
+                    "the move is done, and 'move show " + move.moveId() + " --receipt FILE' saves its receipt",
+                    () -> CommandFiles.writeJson(file, receipt));
         }
         return latest;
     }

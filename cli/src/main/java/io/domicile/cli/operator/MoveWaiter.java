@@ -3,30 +3,30 @@ package io.domicile.cli.operator;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
-import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Follows a move at its source. */
 public final class MoveWaiter {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final BlockingClient source;
+    private final Function<String, Move> moveReader;
     private final ProgressThrottle throttle;
     private Move move;
 
-    private MoveWaiter(BlockingClient source, Move move, Consumer<String> progress) {
-        this.source = source;
+    private MoveWaiter(Function<String, Move> moveReader, Move move, Consumer<String> progress) {
+        this.moveReader = moveReader;
         this.move = move;
         this.throttle = new ProgressThrottle(progress);
     }
 
     /** Returns the move in state done or aborted. It waits through outages, until {@code timeout}. */
     public static Move waitUntilFinished(
-            BlockingClient source, Move move, Duration timeout, Consumer<String> progress) {
-        MoveWaiter waiter = new MoveWaiter(source, move, progress);
+            Function<String, Move> moveReader, Move move, Duration timeout, Consumer<String> progress) {
+        MoveWaiter waiter = new MoveWaiter(moveReader, move, progress);
         if (!move.state().isFinished() && !Polling.waitUntil(timeout, POLL_INTERVAL, waiter::pollMove)) {
             throw new CommandException(
                     "timeout",
@@ -50,7 +50,7 @@ public final class MoveWaiter {
 
     private boolean pollMove() {
         try {
-            move = source.getMove(move.moveId());
+            move = moveReader.apply(move.moveId());
             throttle.reportProgress(() -> describeMove(move));
         } catch (DomicileException e) {
             if (!e.isRetryable()) {

@@ -7,6 +7,8 @@ import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.console.Polling;
+import io.domicile.cli.console.Problems;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.MapEdits;
@@ -169,9 +171,18 @@ public final class NodeCommand {
             }
             throttle.reportProgress(result::formatText);
             // The node answers once every node has written a new report, which paces this loop.
-            result = Result.create(
-                    options.name,
-                    admin.executeRequest(new AdminRequest.InspectNode(options.name), AdminRequest.NodeProgress.class));
+            try {
+                result = Result.create(
+                        options.name,
+                        admin.executeRequest(
+                                new AdminRequest.InspectNode(options.name), AdminRequest.NodeProgress.class));
+            } catch (CommandException e) {
+                if (!Problems.create(e).retryable()) {
+                    throw e;
+                }
+                console.printProgress("node " + options.name + " is draining; retrying after: " + e.getMessage());
+                Polling.sleep(Duration.ofSeconds(1));
+            }
         }
     }
 

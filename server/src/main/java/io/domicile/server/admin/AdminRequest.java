@@ -23,6 +23,10 @@ import java.util.Map;
     @Type(AdminRequest.ReadHistory.class)
 })
 public sealed interface AdminRequest {
+    static boolean isRead(AdminRequest request) {
+        return request instanceof InspectNode || request instanceof ReadMap || request instanceof ReadHistory;
+    }
+
     /** Returns a {@link Topology}. {@code known} is the operator's, which may have newer maps of other jurisdictions. */
     record AddNode(String region, NodeAddress address, Topology known) implements AdminRequest {}
 

@@ -3,7 +3,6 @@ package io.domicile.server.admin;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
-import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
@@ -30,7 +29,7 @@ public final class AdminService {
     private final String jurisdiction;
     private final TopologySource topologySource;
     private final AuditLog auditLog;
-    private final Catalog catalog;
+    private final CatalogStore store;
     private final Surveyor surveyor;
     private final OperatorHistory history;
 
@@ -42,9 +41,9 @@ public final class AdminService {
         this.topologySource = topologySource;
         this.auditLog = auditLog;
         jurisdiction = client.getJurisdiction();
-        catalog = new Catalog(store);
+        this.store = store;
         surveyor = new Surveyor(client, topologySource);
-        history = new OperatorHistory(client, catalog, surveyor);
+        history = new OperatorHistory(client, surveyor);
     }
 
     public Surveyor getSurveyor() {
@@ -90,22 +89,14 @@ public final class AdminService {
             recorded.recordResult("accepted", null);
             return result;
         } catch (DomicileException e) {
-            // An earlier attempt may have reached the catalog.
-            recorded.recordResult((e.isRetryable() ? ErrorCode.OUTCOME_UNKNOWN : e.getCode()).getCodeName(), null);
+            recorded.recordResult(e.getCode().getCodeName(), null);
             throw e;
         }
     }
 
     private Object runRequest(Identity caller, AdminRequest request) {
-        try {
-            return dispatchRequest(openSession(), caller, request);
-        } catch (CompletionException | IllegalArgumentException e) {
-            Throwable cause = e instanceof CompletionException ? e.getCause() : e;
-            if (cause instanceof IllegalArgumentException refusal) {
-                throw new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(refusal.getMessage()));
-            }
-            throw cause instanceof DomicileException failure ? failure : e;
-        }
+        CatalogSession session = openSession();
+        return session.runOperation(() -> dispatchRequest(session, caller, request));
     }
 
     private Object dispatchRequest(CatalogSession session, Identity caller, AdminRequest request) {
@@ -183,6 +174,6 @@ public final class AdminService {
     }
 
     private CatalogSession openSession() {
-        return new CatalogSession(catalog, topologySource.getTopology(), jurisdiction);
+        return new CatalogSession(store, topologySource.getTopology(), jurisdiction);
     }
 }

@@ -4,6 +4,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.Catalog;
+import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.NodeMonitor;
 import io.domicile.protocol.Topology;
@@ -21,13 +22,38 @@ final class CatalogSession {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
 
     private final String jurisdiction;
+    private final WriteTrackingStore store;
     private final Catalog catalog;
     private Topology topology;
 
-    CatalogSession(Catalog catalog, Topology known, String jurisdiction) {
-        this.catalog = catalog;
+    CatalogSession(CatalogStore store, Topology known, String jurisdiction) {
+        this.store = new WriteTrackingStore(store);
+        this.catalog = new Catalog(this.store);
         this.topology = known;
         this.jurisdiction = jurisdiction;
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Runs {@code operation}, which uses this session. Its failure is definite only if it has written nothing. */
+    <T> T runOperation(Supplier<T> operation) {
+        try {
+            return operation.get();
+        } catch (CompletionException | IllegalArgumentException | DomicileException e) {
+            Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+            DomicileException failure = switch (cause) {
+                case IllegalArgumentException refusal ->
+                    new DomicileException(ErrorCode.INVALID_ARGUMENT, String.valueOf(refusal.getMessage()));
+                case DomicileException other -> other;
+                case null, default -> throw e;
+            };
+            throw store.mayHaveWritten() && failure.getCode() != ErrorCode.OUTCOME_UNKNOWN
+                    ? new DomicileException(
+                            ErrorCode.OUTCOME_UNKNOWN, "the command may have taken effect: " + failure.getDetail())
+                    : failure;
+        }
     }
 
     Topology readTopology() {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
-import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest.History;
@@ -26,17 +25,15 @@ final class OperatorHistory {
     private static final long PEER_CONTACT_TIMEOUT_MILLIS = 3_000;
 
     private final DomicileClient client;
-    private final Catalog catalog;
     private final Surveyor surveyor;
 
-    OperatorHistory(DomicileClient client, Catalog catalog, Surveyor surveyor) {
+    OperatorHistory(DomicileClient client, Surveyor surveyor) {
         this.client = client;
-        this.catalog = catalog;
         this.surveyor = surveyor;
     }
 
     History readHistory(CatalogSession session) {
-        return new History(session.retryRequest(catalog::readHistory).stream()
+        return new History(session.retryRequest(session.getCatalog()::readHistory).stream()
                 .map(value -> StrictJson.parseUnbounded(value.toByteArray(), History.Entry.class))
                 .sorted(Comparator.comparing(entry -> Instant.parse(entry.time())))
                 .toList());
@@ -142,8 +139,8 @@ final class OperatorHistory {
                 Instant.now().truncatedTo(ChronoUnit.MILLIS).toString(),
                 caller.name(),
                 details);
-        session.retryRequest(
-                () -> catalog.addToHistory(action + "/" + subject, ByteString.copyFrom(StrictJson.encode(entry))));
+        session.retryRequest(() -> session.getCatalog()
+                .addToHistory(action + "/" + subject, ByteString.copyFrom(StrictJson.encode(entry))));
         return entry;
     }
 
