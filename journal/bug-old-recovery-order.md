@@ -6,7 +6,7 @@
 
 **Cause.** Its order has no plans. The nodes stored the empty list, and restarted no partition.
 
-**Fix.** An order says that it includes plans, and `RecoveryGuard` refuses one that does not, with both versions.
+**Fix.** An order says that it includes plans, and `RecoveryGuard` refuses one that does not, with both versions. The old command line does not print a refusal: it fails after about 30 s with "no answer from" every node. So the nodes log the reason.
 
 **Test.** `CommandValidationTest.namesTheVersionOfARecoveryOrderWithoutPlans`.
 

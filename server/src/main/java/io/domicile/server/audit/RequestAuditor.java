@@ -15,6 +15,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Audits the orders that arrive over the client protocol.
@@ -27,6 +29,8 @@ public record RequestAuditor(
         TopologySource topologySource,
         BooleanSupplier hasRevocations,
         Function<ForcedRebuild, CompletableFuture<Void>> recoveryPreparer) {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
+
     /** The shard refuses the orders of any other role, which therefore cannot fill the log. */
     public static boolean needsAudit(RequestView request, Identity user) {
         boolean accessesData = request.hasTransaction() || request.hasScan() || request.hasProbe();
@@ -68,6 +72,7 @@ public record RequestAuditor(
                                         if (failure == null) {
                                             submitter.accept(audited);
                                         } else if (failure.getCause() instanceof IllegalArgumentException refusal) {
+                                            LOG.warn("Refused a step of 'region recover': {}", refusal.getMessage());
                                             audited.accept(createRefusal(
                                                     request,
                                                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
