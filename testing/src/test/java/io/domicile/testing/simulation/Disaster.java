@@ -242,11 +242,16 @@ final class Disaster {
                                 || hasSameReplicas(
                                         snapshots.get(node).topology(), node.getDevice().topology, partition))
                         .forEach(partitions::add);
-            } else if (loss == Loss.NONE) {
+            } else if (loss == Loss.NONE && node.getShards().stream().allMatch(Disaster::hasDurableEntry)) {
                 partitions.addAll(listVotingPartitions(node));
             }
         }
         return partitions.size() > cluster.scenario.topology().partitionCount();
+    }
+
+    /** The power loss leaves nothing on a disk that has stalled since before its first entry. */
+    private static boolean hasDurableEntry(SimulatedShard shard) {
+        return shard.getStatus().getReplicasCount() == 0 || shard.log.getDurablePosition() >= shard.firstEntryPosition;
     }
 
     private boolean hasSameReplicas(Topology first, Topology second, int partition) {

@@ -316,7 +316,7 @@ final class SimulatedShard implements Network {
 
     private void observeLogRecord(ByteString encoded, long position) {
         LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
-        if (record.hasEntry()) {
+        if (record.hasEntry() || record.getBase().getIndex() > 0) {
             firstEntryPosition = Math.min(firstEntryPosition, position);
             LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
         }
