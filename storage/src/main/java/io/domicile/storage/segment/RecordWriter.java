@@ -181,6 +181,7 @@ final class RecordWriter {
             unfinishedMoves.remove(customer.getDigest());
         }
         headerCache.putHeader(customer, header);
+        buffer.chargePlacement(customer);
     }
 
     private final class OpenImport implements Import {

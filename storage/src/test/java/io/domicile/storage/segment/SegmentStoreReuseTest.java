@@ -7,7 +7,9 @@ import static io.domicile.storage.segment.TestRecords.readRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -153,6 +155,25 @@ class SegmentStoreReuseTest {
         assertThat(disk.containsBytes(formatMarker(0).getBytes(UTF_8)))
                 .as("the large erasure is still running")
                 .isTrue();
+    }
+
+    @Test
+    void receiptsOfChangedCustomerCountOnceAsUnsavedBytes() {
+        int receiptBytes = 10_000;
+        for (boolean clears : List.of(false, false, true, false)) {
+            CustomerHeader.Builder header = createHeader(++sequence, 0).toBuilder();
+            header.getPlacementBuilder()
+                    .addMovesBuilder()
+                    .getReceiptBuilder()
+                    .setBody(ByteString.copyFrom(new byte[receiptBytes]));
+            store.apply(createDigest(0), header.build(), clears, List.of(createMarkedRecord(0)));
+
+            assertThat(store.getDirtyBytes()).isBetween((long) receiptBytes, 2L * receiptBytes);
+        }
+
+        simulation.awaitCallback(store::checkpoint);
+
+        assertThat(store.getDirtyBytes()).isZero();
     }
 
     @Test

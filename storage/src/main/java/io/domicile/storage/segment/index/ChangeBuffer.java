@@ -82,7 +82,18 @@ public final class ChangeBuffer {
         markChanged(changes.customer);
         eraseUnsortedNodes(changes.customer);
         changes.customer.changedKeyFilter = FULL_KEY_FILTER;
+        dirtyBytes -= changes.customer.pending == null ? 0 : changes.customer.pending.placementBytes;
         changes.customer.pending = changes;
+    }
+
+    /** Counts the moves and receipts of a customer that has pending changes as a part of those. */
+    public void chargePlacement(Customer customer) {
+        if (customer.placement != null && customer.placement.getMovesCount() > 0) {
+            Changes changes = getOrCreatePending(customer);
+            dirtyBytes -= changes.placementBytes;
+            changes.placementBytes = customer.placement.getSerializedSize();
+            dirtyBytes += changes.placementBytes;
+        }
     }
 
     /** Adds mutations to the customer's pending changes, which exist afterwards even if there are no mutations. */

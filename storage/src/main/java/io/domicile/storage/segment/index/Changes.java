@@ -42,6 +42,9 @@ public final class Changes {
     /** The lowest base of a delta that spans this layer, apart from {@link Memtable#hasUnversionedRecord}. */
     public long deltaFloorSequence;
 
+    /** The size of the customer's placement, if it has moves. It cannot be evicted until these changes are written. */
+    int placementBytes;
+
     public boolean spillQueued;
     public boolean installed;
     public boolean abandoned;
@@ -61,6 +64,7 @@ public final class Changes {
     /** Returns the size that frozen changes add to {@link ChangeBuffer#getDirtyBytes}. */
     public long getDirtyBytes() {
         return ChangeBuffer.CHANGES_OVERHEAD_BYTES
+                + placementBytes
                 + (unsorted == null ? memtable.getMemoryBytes() : unsorted.older.getMemoryBytes() + unsorted.byteCount);
     }
 
