@@ -90,9 +90,22 @@ final class PartitionSurvey {
         // The replicas of a new cluster are untrusted too, until they have met.
         return isReconciling
                 || (streamGroups(home)
-                                .anyMatch(
-                                        group -> group.getElectable() && (group.getTerm() > 0 || group.getRecovering()))
+                                .anyMatch(group -> group.getElectable()
+                                        && (group.getTerm() > 0 || group.getRecovering() || hasQuorumOfReplacedDisks()))
                         && !mayElectLeader(home));
+    }
+
+    /** Only the first disks of a new cluster can complete its bootstrap. */
+    private boolean hasQuorumOfReplacedDisks() {
+        List<Holder> holders = copies.stream()
+                .flatMap(copy -> copy.report.status().getHoldersList().stream())
+                .toList();
+        return spansQuorum(copies.stream()
+                .map(Copy::report)
+                .filter(report -> holders.stream()
+                        .anyMatch(holder -> holder.getNodeId() == report.nodeId()
+                                && holder.getDiskId() != report.status().getDiskId()))
+                .map(Report::region));
     }
 
     /** Returns whether a run must restart this partition, even if only another one makes the run necessary. */
