@@ -147,6 +147,7 @@ final class ChunkStager {
                 .setGeneration(message.getAttempt())
                 .setVersion(finalState.getVersion())
                 .setWatermarkMillis(Math.max(stagedWatermarkMillis, finalState.getWatermarkMillis()))
+                .setRequestOffsetMillis(finalState.getRequestOffsetMillis())
                 .setLatestRequestMillis(chunk.hasFinalState() ? finalState.getLatestRequestMillis() : chunkCount);
         Placement placement = customer.getPlacement();
         if (chunkCount == 1 || chunk.hasFinalState() || placement.getResidence() != Residence.RESIDENCE_STAGING) {

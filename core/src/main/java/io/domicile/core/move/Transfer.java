@@ -240,7 +240,8 @@ final class Transfer {
             chunk.setFinalState(FinalState.newBuilder()
                     .setVersion(header.getVersion())
                     .setWatermarkMillis(header.getWatermarkMillis())
-                    .setLatestRequestMillis(header.getLatestRequestMillis()));
+                    .setLatestRequestMillis(header.getLatestRequestMillis())
+                    .setRequestOffsetMillis(header.getRequestOffsetMillis()));
         }
         return chunk.build();
     }

@@ -136,6 +136,11 @@ final class Deduplicator {
      */
     Response.@Nullable Builder checkDelay(OwnedCustomer customer, RequestView request) {
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
+        if (mayHaveExpiredResult(customer.getNextHeader(), request)) {
+            counters.count(Counter.REQUEST_IDS_EXPIRED);
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the result of an earlier attempt may have expired");
+        }
         if (request.isRestoreWithoutId()
                 || steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
                 || (createdAtMillis > customer.getNextHeader().getLatestRequestMillis()
@@ -179,6 +184,7 @@ final class Deduplicator {
             record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
         } else {
             RequestIdView id = request.getRequestId();
+            header.setRequestOffsetMillis(computeRequestOffset(header, id.getCreatedAtMillis()));
             header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), id.getCreatedAtMillis()));
             counter = id.getSlot() != 0 ? id.getCounter() : 0;
             record.getKey().wrap(keys.encodeRequestId(id));
@@ -198,6 +204,28 @@ final class Deduplicator {
         record.clear();
         resultWriter.clear();
         Arrays.fill(commandHash, (byte) 0);
+    }
+
+    /** The sender cannot decide this, because both of its clocks may have stood still since its earlier attempt. */
+    private static boolean mayHaveExpiredResult(HeaderView header, RequestView request) {
+        long idMillis = request.getRequestId().getCreatedAtMillis();
+        return request.getAfterUnknownOutcome()
+                && !request.isRestoreWithoutId()
+                && request.getIdempotencyKey().isEmpty()
+                && idMillis <= header.getLatestRequestMillis()
+                && idMillis - header.getRequestOffsetMillis() + Limits.REQUEST_ID_RETENTION_MILLIS
+                        <= header.getWatermarkMillis();
+    }
+
+    /**
+     * Returns the offset that also covers a request id that is stored now. An offset at which all earlier ids count as
+     * expired covers those too, so a high value from a wrong clock ends after an idle period.
+     */
+    private static long computeRequestOffset(HeaderView header, long createdAtMillis) {
+        long allExpiredOffsetMillis =
+                header.getLatestRequestMillis() + Limits.REQUEST_ID_RETENTION_MILLIS - header.getWatermarkMillis();
+        long newIdOffsetMillis = Math.max(0, createdAtMillis - header.getWatermarkMillis());
+        return Math.max(newIdOffsetMillis, Math.min(header.getRequestOffsetMillis(), allExpiredOffsetMillis));
     }
 
     private boolean readKeyedResult(RecordReader reader, Slice idempotencyKey) {

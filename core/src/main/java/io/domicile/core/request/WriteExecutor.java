@@ -240,8 +240,9 @@ final class WriteExecutor {
         StoredRecord result = deduplicator
                 .encodeResult(request, response.getSlice(), null, header)
                 .toMessage();
-        CustomerHeader.Builder newHeader =
-                change.getHeaderBuilder().setLatestRequestMillis(header.getLatestRequestMillis());
+        CustomerHeader.Builder newHeader = change.getHeaderBuilder()
+                .setLatestRequestMillis(header.getLatestRequestMillis())
+                .setRequestOffsetMillis(header.getRequestOffsetMillis());
         if (command.hasStartMove() && newHeader.hasPlacement() && Deduplicator.isStoredUnderKey(request, null)) {
             newHeader
                     .getPlacementBuilder()

@@ -15,6 +15,7 @@ public final class HeaderView {
     private long version;
     private long watermarkMillis;
     private long latestRequestMillis;
+    private long requestOffsetMillis;
     private long clockReading;
     private int generation;
     private boolean hasUnfinishedMoves;
@@ -53,6 +54,15 @@ public final class HeaderView {
 
     public HeaderView setLatestRequestMillis(long latestRequestMillis) {
         this.latestRequestMillis = latestRequestMillis;
+        return this;
+    }
+
+    public long getRequestOffsetMillis() {
+        return requestOffsetMillis;
+    }
+
+    public HeaderView setRequestOffsetMillis(long requestOffsetMillis) {
+        this.requestOffsetMillis = requestOffsetMillis;
         return this;
     }
 
@@ -102,6 +112,7 @@ public final class HeaderView {
         version = other.version;
         watermarkMillis = other.watermarkMillis;
         latestRequestMillis = other.latestRequestMillis;
+        requestOffsetMillis = other.requestOffsetMillis;
         clockReading = other.clockReading;
         generation = other.generation;
         hasUnfinishedMoves = other.hasUnfinishedMoves;
@@ -114,6 +125,7 @@ public final class HeaderView {
         version = header.getVersion();
         watermarkMillis = header.getWatermarkMillis();
         latestRequestMillis = header.getLatestRequestMillis();
+        requestOffsetMillis = header.getRequestOffsetMillis();
         clockReading = header.getClockReading();
         generation = header.getGeneration();
         hasUnfinishedMoves = header.getHasUnfinishedMoves();
@@ -140,6 +152,8 @@ public final class HeaderView {
                     watermarkMillis = reader.readVarint();
                 case (CustomerHeader.LATEST_REQUEST_MILLIS_FIELD_NUMBER << 3) | VARINT ->
                     latestRequestMillis = reader.readVarint();
+                case (CustomerHeader.REQUEST_OFFSET_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    requestOffsetMillis = reader.readVarint();
                 case (CustomerHeader.GENERATION_FIELD_NUMBER << 3) | VARINT -> generation = (int) reader.readVarint();
                 case (CustomerHeader.HAS_UNFINISHED_MOVES_FIELD_NUMBER << 3) | VARINT ->
                     hasUnfinishedMoves = reader.readBool();
@@ -169,6 +183,7 @@ public final class HeaderView {
         if (placement != null) {
             writer.writeMessage(CustomerHeader.PLACEMENT_FIELD_NUMBER, placement);
         }
+        writer.writeVarint(CustomerHeader.REQUEST_OFFSET_MILLIS_FIELD_NUMBER, requestOffsetMillis);
         writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
     }
 
@@ -178,6 +193,7 @@ public final class HeaderView {
                 .setVersion(version)
                 .setWatermarkMillis(watermarkMillis)
                 .setLatestRequestMillis(latestRequestMillis)
+                .setRequestOffsetMillis(requestOffsetMillis)
                 .setGeneration(generation)
                 .setHasUnfinishedMoves(hasUnfinishedMoves)
                 .setClockReading(clockReading);

@@ -121,6 +121,7 @@ class ChangeViewTest {
                 .setVersion(drawNumber())
                 .setWatermarkMillis(drawNumber())
                 .setLatestRequestMillis(drawNumber())
+                .setRequestOffsetMillis(drawNumber())
                 .setGeneration((int) drawNumber())
                 .setHasUnfinishedMoves(random.nextBoolean())
                 .setClockReading(drawNumber());

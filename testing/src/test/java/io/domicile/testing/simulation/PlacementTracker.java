@@ -378,8 +378,10 @@ final class PlacementTracker {
     }
 
     private String describeHeader(CustomerHeader header) {
-        CustomerHeader.Builder summary =
-                header.toBuilder().clearWatermarkMillis().clearLatestRequestMillis();
+        CustomerHeader.Builder summary = header.toBuilder()
+                .clearWatermarkMillis()
+                .clearLatestRequestMillis()
+                .clearRequestOffsetMillis();
         summary.getPlacementBuilder()
                 .getMovesBuilderList()
                 .forEach(move -> move.clearReceipt().clearStartedAtMillis().clearFinishedAtMillis());

@@ -5,8 +5,10 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wall clocks that are wrong by days neither refuse a write nor expire a stored result. */
 class WrongClockTest {
@@ -161,6 +164,74 @@ class WrongClockTest {
             script.healLinks();
 
             assertThat(script.await(payment).hasFailure()).isTrue();
+            assertThat(script.read(EU, "balance")).isEqualTo("2");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"180,false,false", "180,true,false", "180,false,true", "90,false,false"})
+    void clientSuspendedWithBothClocksAppliesPaymentOnce(
+            int suspensionSeconds, boolean storesOldRequestId, boolean movesAndReturns) {
+        FaultScript.run(script -> {
+            SimulatedClient suspended = script.cluster.listClients(EU).getLast();
+            SimulatedClock clock = suspended.machine.clock;
+            script.await(script.startCall(suspended, script.createPut("key", "new")));
+            script.cutLinks((from, to) -> to == suspended.machine);
+            CompletableFuture<Response> payment = script.startCall(suspended, createPayment(script));
+            script.runForMillis(2_600);
+            long monotonicNanos = clock.getMonotonicNanos();
+            long wallMillis = clock.getWallMillis();
+            suspended.machine.pause();
+            skipTime(script, SECONDS.toMillis(suspensionSeconds));
+            assertBalance(script, EU, keys.addKey(createPayment(script)), 2);
+            if (storesOldRequestId) {
+                // Another call of the resumed machine arrives first, and its failure is stored.
+                Request.Builder other = script
+                        .createTransaction(script.createOperation(OperationType.OPERATION_TYPE_PUT, "key")
+                                .setIfAbsent(true))
+                        .toBuilder()
+                        .setAfterUnknownOutcome(true)
+                        .setRequestId(RequestId.newBuilder().setCreatedAtMillis(wallMillis));
+                other.setClockReading(askLeader(script, other.build()).getClockReading());
+                assertThat(askLeader(script, other.build()).getFailure().getFenced())
+                        .isTrue();
+            }
+            if (movesAndReturns) {
+                script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+                script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            }
+            clock.rewindMonotonicClock(monotonicNanos);
+            clock.stepWallClock(wallMillis - clock.getWallMillis());
+            suspended.machine.resume();
+            script.healLinks();
+
+            Response response = script.await(payment);
+
+            assertThat(script.read(EU, "balance")).isEqualTo("2");
+            assertThat(response.hasTransaction())
+                    .isEqualTo(SECONDS.toMillis(suspensionSeconds) < Limits.REQUEST_ID_RETENTION_MILLIS);
+        });
+    }
+
+    /** A client whose clock was a day ahead must not make the retries of the others fail for good. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void retryRunsBehindANewerRequestId(int earlierClockErrorDays) {
+        FaultScript.run(script -> {
+            stepWallClocks(script, Scope.CLIENT, DAYS.toMillis(earlierClockErrorDays));
+            script.write(EU, "key", "earlier");
+            stepWallClocks(script, Scope.CLIENT, -DAYS.toMillis(earlierClockErrorDays));
+            skipTime(script, DAYS.toMillis(2));
+            SimulatedClient retrying = script.cluster.listClients(EU).getLast();
+            script.await(script.startCall(retrying, script.createPut("key", "new")));
+            script.cutLinks((from, to) -> from == retrying.machine);
+            CompletableFuture<Response> payment = script.startCall(retrying, createPayment(script));
+            script.runForMillis(2_600);
+            assertBalance(script, EU, createPayment(script), 1);
+
+            script.healLinks();
+
+            assertThat(script.await(payment).hasTransaction()).isTrue();
             assertThat(script.read(EU, "balance")).isEqualTo("2");
         });
     }

@@ -38,6 +38,7 @@ public final class Customer {
     long version;
     public long watermarkMillis;
     long latestRequestMillis;
+    long requestOffsetMillis;
     long clockReading;
 
     /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #isPresent}. */

@@ -73,6 +73,7 @@ public final class HeaderCache {
         customer.version = header.getVersion();
         customer.watermarkMillis = header.getWatermarkMillis();
         customer.latestRequestMillis = header.getLatestRequestMillis();
+        customer.requestOffsetMillis = header.getRequestOffsetMillis();
         customer.clockReading = header.getClockReading();
         customer.setHasUnfinishedMoves(header.hasUnfinishedMoves());
         customer.setHasPlacement(header.hasPlacement());
@@ -87,6 +88,7 @@ public final class HeaderCache {
                 .setVersion(customer.version)
                 .setWatermarkMillis(customer.watermarkMillis)
                 .setLatestRequestMillis(customer.latestRequestMillis)
+                .setRequestOffsetMillis(customer.requestOffsetMillis)
                 .setClockReading(customer.clockReading)
                 .setHasUnfinishedMoves(customer.hasUnfinishedMoves())
                 .setPlacement(customer.hasPlacement() ? customer.placement : null);
