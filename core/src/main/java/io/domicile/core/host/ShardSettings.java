@@ -49,6 +49,16 @@ public record ShardSettings(
     /** The retained log stands for the size of the heap. */
     private static final int RETAINED_BYTES_PER_WINDOW_BYTE = 3;
 
+    /** A leader keeps about this much for an unfinished move, including its holders' statements. */
+    private static final int HEAP_BYTES_PER_UNFINISHED_MOVE = 4 << 10;
+
+    private static final int MIN_UNFINISHED_MOVE_LIMIT = 256;
+
+    /** Returns for how many customers a shard drives moves and erasures before it refuses new ones. */
+    public long getUnfinishedMoveLimit() {
+        return Math.max(retainedLogBytes / HEAP_BYTES_PER_UNFINISHED_MOVE, MIN_UNFINISHED_MOVE_LIMIT);
+    }
+
     /** Returns how many unacknowledged bytes the moves to one jurisdiction may have together. */
     public long getMoveWindowBytes() {
         return Math.clamp(

@@ -167,6 +167,11 @@ public final class MoveDriver {
         return slots != null && slots.getQueuedCount() >= QUEUE_FACTOR * settings.maxTransfers();
     }
 
+    /** Returns whether the unfinished moves, which accumulate while a holder is down, fill their share of the heap. */
+    public boolean isAtUnfinishedMoveLimit() {
+        return progressByCustomer.size() >= settings.getUnfinishedMoveLimit();
+    }
+
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
     public void resume(Partition partition) {
         for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {

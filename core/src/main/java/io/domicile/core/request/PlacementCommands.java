@@ -72,6 +72,14 @@ final class PlacementCommands {
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
         }
+        if (request.hasStartMove()
+                && driver.isAtUnfinishedMoveLimit()
+                && !Moves.hasUnfinishedMoves(customer.getPlacement())) {
+            counters.count(Counter.MOVES_SHED);
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED,
+                    "too many moves and erasures are unfinished; 'move list' shows what they wait for");
+        }
         return checkVersion(customer.getPlacement(), request.getExpectedPlacementVersion());
     }
 
