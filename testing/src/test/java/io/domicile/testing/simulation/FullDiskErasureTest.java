@@ -8,8 +8,10 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.storage.wal.LogSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,11 +84,22 @@ class FullDiskErasureTest {
     @Test
     @ExpectedToFail(value = "The purge waits behind a stalled checkpoint", withExceptions = KnownBugException.class)
     void erasureFinishesWhileCheckpointLacksSpace() {
+        // Whether the log has space beyond its reserve depends on its position in a segment, so the sizes span one.
+        boolean wasAccepted = false;
+        for (int extraBytes = 0; extraBytes < LogSettings.SIMULATION.segmentBytes(); extraBytes += 1_024) {
+            wasAccepted |= tryEraseBesideUnsavedValue(2_000_000 + extraBytes);
+        }
+        assertThat(wasAccepted).isTrue();
+    }
+
+    /** Returns false if the erasure is refused for lack of space. Otherwise it must finish. */
+    private static boolean tryEraseBesideUnsavedValue(int valueBytes) {
+        AtomicBoolean wasAccepted = new AtomicBoolean();
         FaultScript.runWithNeighbors(2, ShardSettings.DEFAULT, script -> {
             // This purge gives the stores a segment and a spare.
             script.await(startErasure(script, script.neighbors.getLast()));
             script.runForMillis(5_000);
-            script.write(EU, "large", "v".repeat(2_000_000));
+            script.write(EU, "large", "v".repeat(valueBytes));
             script.runForMillis(1_000);
             for (SimulatedNode node : script.cluster.listNodes(EU)) {
                 node.holdDown(false);
@@ -95,7 +108,12 @@ class FullDiskErasureTest {
             }
             script.runForMillis(5_000);
             Customer neighbor = script.neighbors.getFirst();
-            assertThat(script.await(startErasure(script, neighbor)).hasMove()).isTrue();
+            Response response = script.await(startErasure(script, neighbor));
+            if (response.getFailure().getOutOfSpace()) {
+                return;
+            }
+            assertThat(response.hasMove()).isTrue();
+            wasAccepted.set(true);
 
             script.runForMillis(20_000);
 
@@ -103,6 +121,7 @@ class FullDiskErasureTest {
                     script.await(startErasure(script, neighbor)).getMove().getState();
             KnownBugException.throwIf(state != MoveState.MOVE_STATE_DONE, "the erasure has state " + state);
         });
+        return wasAccepted.get();
     }
 
     private static void assertRestartSucceeds(FaultScript script, SimulatedNode node) {
