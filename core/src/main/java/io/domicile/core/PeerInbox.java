@@ -107,7 +107,8 @@ final class PeerInbox {
         if (body.hasReleaseRequest()) {
             holders.receiveReleaseRequest(from, body);
         } else if (partition != null && body.hasReleaseReply()) {
-            holders.receiveRelease(partition, body.getFromReplicaId(), from.getDiskId(), body.getReleaseReply());
+            holders.receiveRelease(
+                    partition, body.getFromReplicaId(), from.getNodeId(), from.getDiskId(), body.getReleaseReply());
         } else if (partition != null && partition.getReplicas().getLocalId() == message.getToReplicaId()) {
             RaftGroup group = partition.getGroup(message.getHome());
             Topology.Replica sender = partition.getReplicas().describeReplica(message.getFromReplicaId(), from);
@@ -135,7 +136,8 @@ final class PeerInbox {
             case DEPARTURE_CONFIRMATION -> departures.receiveConfirmation(partition);
             case ERASURE_REQUEST -> moveDriver.receiveErasureRequest(from, body.getErasureRequest());
             case ERASURE_REPLY ->
-                moveDriver.receiveStatement(from.id(), from.peer().getDiskId(), body.getErasureReply());
+                moveDriver.receiveStatement(
+                        from.id(), from.peer().getNodeId(), from.peer().getDiskId(), body.getErasureReply());
             case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());

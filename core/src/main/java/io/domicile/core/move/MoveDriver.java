@@ -204,11 +204,11 @@ public final class MoveDriver {
         eraser.receiveRequest(from, request);
     }
 
-    public void receiveStatement(int replicaId, long diskId, ErasureReply reply) {
+    public void receiveStatement(int replicaId, int nodeId, long diskId, ErasureReply reply) {
         Digest digest = Positions.getDigest(reply.getCustomer());
         Settlement settlement = findSettlement(digest, reply.getAttempt());
         if (settlement != null) {
-            settlement.receiveErasureReply(replicaId, diskId, reply);
+            settlement.receiveErasureReply(replicaId, nodeId, diskId, reply);
             wakeCustomer(digest);
         }
     }
@@ -439,7 +439,8 @@ public final class MoveDriver {
     private void receiveOwnStatement(ErasureReply reply) {
         Partition partition = partitions.find(Positions.getDigest(reply.getCustomer()));
         if (partition != null) {
-            receiveStatement(partition.getReplicas().getLocalId(), localShard.getDiskId(), reply);
+            receiveStatement(
+                    partition.getReplicas().getLocalId(), localShard.getNodeId(), localShard.getDiskId(), reply);
         }
     }
 

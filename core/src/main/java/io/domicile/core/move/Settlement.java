@@ -56,7 +56,11 @@ final class Settlement {
 
     private static final long SIGNATURE_POLL_MILLIS = 10;
 
-    private record Disk(int replicaId, long diskId) {}
+    private record Disk(int replicaId, int nodeId, long diskId) {
+        Disk(Holder holder) {
+            this(holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
+        }
+    }
 
     private final LocalShard localShard;
     private final LocalClock clock;
@@ -93,11 +97,11 @@ final class Settlement {
         startMillis = clock.getNowMillis();
     }
 
-    void receiveErasureReply(int replicaId, long diskId, ErasureReply reply) {
+    void receiveErasureReply(int replicaId, int nodeId, long diskId, ErasureReply reply) {
         if (reply.hasStatement()) {
-            statements.put(new Disk(replicaId, diskId), reply.getStatement());
+            statements.put(new Disk(replicaId, nodeId, diskId), reply.getStatement());
         } else {
-            refusals.put(new Disk(replicaId, diskId), reply.getCertificateState());
+            refusals.put(new Disk(replicaId, nodeId, diskId), reply.getCertificateState());
         }
     }
 
@@ -157,7 +161,7 @@ final class Settlement {
         for (Holder holder : listMissingHolders(customer, move)) {
             String node = getNodeName(holder);
             boolean replaced = holder.getDiskId() != getCurrentDiskId(holder);
-            CertificateState refusal = refusals.get(new Disk(holder.getReplicaId(), holder.getDiskId()));
+            CertificateState refusal = refusals.get(new Disk(holder));
             if (replaced) {
                 obstacles.add(node + " disk " + Long.toHexString(holder.getDiskId()));
             } else {
@@ -324,7 +328,7 @@ final class Settlement {
     }
 
     private @Nullable Signed findStatement(Holder holder) {
-        return statements.get(new Disk(holder.getReplicaId(), holder.getDiskId()));
+        return statements.get(new Disk(holder));
     }
 
     /** Returns the disk on which the holder's node was last seen; the holder's own if it was never seen. */

@@ -254,7 +254,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public boolean isLocalHolder() {
         RaftGroup group = getGroup();
-        return partition.hasReceivedEntries() || group.findHolder(group.getReplicaId(), localShard.getDiskId()) != null;
+        return partition.hasReceivedEntries()
+                || group.findHolder(group.getReplicaId(), localShard.getNodeId(), localShard.getDiskId()) != null;
     }
 
     @Override

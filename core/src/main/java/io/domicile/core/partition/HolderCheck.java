@@ -33,7 +33,8 @@ final class HolderCheck {
         }
         boolean isListed = true;
         for (int home = 0; home < groups.size(); home++) {
-            Holder holder = groups.get(home).findHolder(replica.id(), diskId);
+            Holder holder =
+                    groups.get(home).findHolder(replica.id(), replica.peer().getNodeId(), diskId);
             if (holder != null && isReleaseVoided(holder)) {
                 holder = null;
             }

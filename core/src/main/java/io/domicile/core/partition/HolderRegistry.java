@@ -134,9 +134,9 @@ public final class HolderRegistry {
                 statement -> from.send(reply.setReleaseReply(statement)));
     }
 
-    public void receiveRelease(Partition partition, int replicaId, long diskId, Signed statement) {
+    public void receiveRelease(Partition partition, int replicaId, int nodeId, long diskId, Signed statement) {
         for (RaftGroup group : partition.getGroups()) {
-            Holder holder = group.findHolder(replicaId, diskId);
+            Holder holder = group.findHolder(replicaId, nodeId, diskId);
             Leader leader = findIdleLeader(group);
             if (leader != null && holder != null && HolderSet.isLive(holder)) {
                 counters.count(Counter.HOLDERS_RELEASED);
@@ -187,7 +187,11 @@ public final class HolderRegistry {
                     replica.id() < voterId && !partition.getReplicas().hasLeft(voterId);
             if (!replaced
                     && replica.isReachable()
-                    && group.findHolder(replica.id(), replica.peer().getDiskId()) == null) {
+                    && group.findHolder(
+                                    replica.id(),
+                                    replica.peer().getNodeId(),
+                                    replica.peer().getDiskId())
+                            == null) {
                 counters.count(Counter.HOLDERS_ADDED);
                 changes.add(Holder.newBuilder()
                         .setReplicaId(replica.id())
@@ -223,8 +227,8 @@ public final class HolderRegistry {
                         partition.getIndex(),
                         holder.getReplicaId(),
                         holder.getNodeId(),
-                        statement ->
-                                receiveRelease(partition, holder.getReplicaId(), localShard.getDiskId(), statement));
+                        statement -> receiveRelease(
+                                partition, holder.getReplicaId(), holder.getNodeId(), holder.getDiskId(), statement));
             }
             return;
         }

@@ -244,7 +244,9 @@ public final class ReplicaLifecycle {
         return ReplicaSet.hasLeftMap(localShard, index, localId)
                 || (partition.hasReceivedEntries()
                         && partition.getGroups().stream()
-                                .anyMatch(group -> group.findHolder(localId, localShard.getDiskId()) == null));
+                                .anyMatch(group ->
+                                        group.findHolder(localId, localShard.getNodeId(), localShard.getDiskId())
+                                                == null));
     }
 
     private void closeReplica(Partition partition) {

@@ -21,8 +21,7 @@ public final class HolderSet {
 
     /** Returns whether {@code holder} is {@code existing} in a later incarnation. A retirement is never superseded. */
     public static boolean supersedes(Holder holder, Holder existing) {
-        return holder.getReplicaId() == existing.getReplicaId()
-                && holder.getDiskId() == existing.getDiskId()
+        return hasIdentity(holder, existing.getReplicaId(), existing.getNodeId(), existing.getDiskId())
                 && holder.getIncarnation() > existing.getIncarnation()
                 && !existing.getRetired();
     }
@@ -33,7 +32,7 @@ public final class HolderSet {
 
     void merge(Holder holder) {
         changeListener.run();
-        Holder existing = find(holder.getReplicaId(), holder.getDiskId());
+        Holder existing = find(holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);
         } else if (supersedes(holder, existing) || (isLive(existing) && !supersedes(existing, holder))) {
@@ -42,10 +41,10 @@ public final class HolderSet {
     }
 
     @Nullable
-    Holder find(int replicaId, long diskId) {
+    Holder find(int replicaId, int nodeId, long diskId) {
         for (int index = 0; index < holders.size(); index++) {
             Holder holder = holders.get(index);
-            if (holder.getReplicaId() == replicaId && holder.getDiskId() == diskId) {
+            if (hasIdentity(holder, replicaId, nodeId, diskId)) {
                 return holder;
             }
         }
@@ -54,5 +53,10 @@ public final class HolderSet {
 
     List<Holder> getHolders() {
         return Collections.unmodifiableList(holders);
+    }
+
+    /** A disk id is unique only within its node, and the holders that a recovery adds share replica ids. */
+    private static boolean hasIdentity(Holder holder, int replicaId, int nodeId, long diskId) {
+        return holder.getReplicaId() == replicaId && holder.getNodeId() == nodeId && holder.getDiskId() == diskId;
     }
 }

@@ -170,8 +170,8 @@ public final class RaftGroup implements EntryReader {
         log.getHolders().setChangeListener(holderListener);
     }
 
-    public @Nullable Holder findHolder(int replicaId, long diskId) {
-        return log.getHolders().find(replicaId, diskId);
+    public @Nullable Holder findHolder(int replicaId, int nodeId, long diskId) {
+        return log.getHolders().find(replicaId, nodeId, diskId);
     }
 
     @Override

@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
  * have moved any partition to any node, so erasures must wait until an operator has retired these disks.
  */
 final class LostDisks {
+    /** Stands for the unknown disks of a node. No disk has this id. */
+    private static final long PLACEHOLDER_DISK_ID = 0;
+
     private LostDisks() {}
 
     /**
@@ -44,10 +47,10 @@ final class LostDisks {
                         .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
                         .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
                 if (hasWitnesses && disksById.isEmpty() && nodeReports.stream().anyMatch(Report::isRecovering)) {
-                    disksById.put((long) node.id(), createHolder(node, node.id()));
+                    disksById.put(PLACEHOLDER_DISK_ID, createHolder(node, PLACEHOLDER_DISK_ID));
                 }
             } else {
-                disksById.put((long) node.id(), createHolder(node, node.id()));
+                disksById.put(PLACEHOLDER_DISK_ID, createHolder(node, PLACEHOLDER_DISK_ID));
             }
             if (node.state() != Topology.NodeState.REMOVED) {
                 releasedDisks.getOrDefault(node.id(), List.of()).forEach(disk -> disksById.put(disk.getDiskId(), disk));

@@ -345,9 +345,11 @@ final class Reconciliation {
         RecoveryPlan plan = Objects.requireNonNullElse(
                 incarnations.findPlan(partition.getIndex()), RecoveryPlan.getDefaultInstance());
         List<Holder> missingHolders = plan.getLostDisksList().stream()
-                .filter(disk -> group.findHolder(disk.getReplicaId(), disk.getDiskId()) == null
+                .filter(disk -> group.findHolder(disk.getReplicaId(), disk.getNodeId(), disk.getDiskId()) == null
                         && group.getHolders().stream()
-                                .noneMatch(holder -> holder.getDiskId() == disk.getDiskId() && !holder.hasRelease()))
+                                .noneMatch(holder -> holder.getNodeId() == disk.getNodeId()
+                                        && holder.getDiskId() == disk.getDiskId()
+                                        && !holder.hasRelease()))
                 .toList();
         if (missingHolders.isEmpty()) {
             counters.count(Counter.GROUPS_RECONCILED);

@@ -21,8 +21,8 @@ final class Device {
     private static final int CORRUPT_RANGE_BYTES = SimulatedDisk.Settings.DEFAULT.sectorBytes();
 
     final Machine machine;
-    final long diskId;
     final SimulatedDisk disk;
+    long diskId;
 
     /** The customers whose markers were ever written. A byte search can skip the others. */
     int writtenCustomerMask;

@@ -150,10 +150,26 @@ final class FaultScript {
 
     static void run(ShardSettings settings, Consumer<FaultScript> steps) {
         runWithoutCustomer(settings, script -> {
-            assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
-            script.write(EU, "key", "old");
+            script.initializeCustomer();
             steps.accept(script);
         });
+    }
+
+    /** Like {@link #run}, in a cluster whose first disks all have id 1. */
+    static void runWithLegacyDiskIds(int nodesPerRegion, Consumer<FaultScript> steps) {
+        FaultScript script = new FaultScript(
+                ScaleSimulation.createTopology(nodesPerRegion, PARTITION_COUNT), ShardSettings.DEFAULT, List.of(EU));
+        script.cluster.nodes.forEach(SimulatedNode::assignLegacyDiskId);
+        runScript(script, _ -> {
+            script.waitUntilSettled();
+            script.initializeCustomer();
+            steps.accept(script);
+        });
+    }
+
+    private void initializeCustomer() {
+        assertThat(call(EU, createCustomer(0)).hasPlacement()).isTrue();
+        write(EU, "key", "old");
     }
 
     /** Returns the default settings with another chunk size. */

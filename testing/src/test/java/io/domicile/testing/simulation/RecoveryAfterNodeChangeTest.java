@@ -150,6 +150,61 @@ class RecoveryAfterNodeChangeTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void moveWaitsForEachLostDiskWithSharedId(int lostDiskCount) {
+        runWithLegacyDiskIds(2, () -> {
+            List<SimulatedNode> hosts = firstNodes.stream()
+                    .filter(node -> !listCustomerGroups(node).isEmpty())
+                    .toList();
+            List<SimulatedNode> successors = firstNodes.stream()
+                    .filter(node -> node.machine.region < lostDiskCount && !hosts.contains(node))
+                    .toList();
+            List<Device> lostDevices =
+                    successors.stream().map(SimulatedNode::getDevice).toList();
+            List<Copy> copies = takeCopies(firstNodes.stream()
+                    .filter(node -> !successors.contains(node))
+                    .toList());
+            hosts.subList(0, lostDiskCount).forEach(this::drainNode);
+            for (SimulatedNode successor : successors) {
+                successor.holdDown(true);
+                successor.replaceDevice(false);
+            }
+            Runnable endLoss = restoreCopies(copies, successors);
+            successors.forEach(SimulatedNode::release);
+            script.recoverJurisdiction(EU, endLoss);
+
+            int attempt = script.startMove(EU, US);
+
+            for (Device lostDevice : lostDevices) {
+                script.runForMillis(OBSERVATION_MILLIS);
+                assertThat(lostDevice.containsMarker(script.customer)).isTrue();
+                assertThat(script.getMove(EU, attempt).getWaitingForList())
+                        .contains(lostDevice.machine.name + " disk 1");
+                lostDevice.retired = true;
+            }
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void nodeWhoseDiskIdEqualsItsNodeIdGetsPlaceholder() {
+        runWithLegacyDiskIds(1, () -> {
+            SimulatedNode node = script.cluster.getNode(1);
+            List<Copy> copies = takeCopies(firstNodes);
+            script.cutLinks((from, to) -> from == node.machine && to.jurisdiction != EU);
+            restoreCopies(copies, List.of());
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+
+            operator.start();
+            script.waitUntil(() -> node.findShard(0).getStatus().getRecovery().getPlansCount() > 0);
+
+            assertThat(node.findShard(0).getStatus().getRecovery().getPlans(0).getLostDisksList())
+                    .map(Holder::getNodeId)
+                    .containsExactly(node.nodeId);
+        });
+    }
+
     @Test
     void moveWaitsForLostReplacementDiskThatWasInstalledAfterCopies() {
         runScript(() -> loseReplacementDiskAndRequireWait(firstNodes.subList(1, Topology.REGION_COUNT), () -> {}));
@@ -196,7 +251,7 @@ class RecoveryAfterNodeChangeTest {
 
             assertThat(operator.listReports())
                     .flatMap(report -> report.status().getHoldersList())
-                    .noneMatch(holder -> holder.getDiskId() == holder.getNodeId());
+                    .noneMatch(holder -> holder.getDiskId() == 0);
         });
     }
 
@@ -239,7 +294,8 @@ class RecoveryAfterNodeChangeTest {
                     .planOrder(operator.getTopology(), operator.listReports());
 
             assertThat(repeatedOrder.getIncarnation()).isEqualTo(2);
-            assertThat(repeatedOrder.getLostDisksList()).map(Holder::getDiskId).contains((long) added.nodeId);
+            assertThat(repeatedOrder.getLostDisksList())
+                    .anyMatch(disk -> disk.getNodeId() == added.nodeId && disk.getDiskId() == 0);
         });
     }
 
@@ -464,12 +520,18 @@ class RecoveryAfterNodeChangeTest {
     }
 
     private void runScript(Runnable steps) {
-        FaultScript.run(running -> {
-            script = running;
-            editor = new MapEditor(script.cluster, EU);
-            firstNodes = script.cluster.listNodes(EU);
-            steps.run();
-        });
+        FaultScript.run(running -> runSteps(running, steps));
+    }
+
+    private void runWithLegacyDiskIds(int nodesPerRegion, Runnable steps) {
+        FaultScript.runWithLegacyDiskIds(nodesPerRegion, running -> runSteps(running, steps));
+    }
+
+    private void runSteps(FaultScript running, Runnable steps) {
+        script = running;
+        editor = new MapEditor(script.cluster, EU);
+        firstNodes = script.cluster.listNodes(EU);
+        steps.run();
     }
 
     private void editMap(BiFunction<Topology, ClusterView, Topology.Jurisdiction> edit) {

@@ -115,7 +115,7 @@ final class RecoveryOperator {
             // commit the removal of a dead node that was started for it.
             owner.listDevices().forEach(device -> device.retired = true);
         }
-        if (holder.getDiskId() != holder.getNodeId()) {
+        if (holder.getDiskId() != 0) {
             return owner.listDevices().stream()
                     .anyMatch(device -> device.retired && device.diskId == holder.getDiskId());
         }

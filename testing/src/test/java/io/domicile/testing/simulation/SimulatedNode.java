@@ -203,6 +203,11 @@ final class SimulatedNode implements DiskListener {
         untrusted = true;
     }
 
+    /** Gives the first disk id 1, as release 0.1.0 did on every node of a new cluster. It precedes the first start. */
+    void assignLegacyDiskId() {
+        device.diskId = 1;
+    }
+
     /** Makes the next start an upgrade that cannot tell whether the disk was restored. All nodes must be down. */
     void markUnverified() {
         unverified = true;

@@ -79,6 +79,9 @@ final class Simulation {
         List<MembershipOperator> operators = faults.startOperators();
         LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers, operators);
 
+        if (environment.createRandom("legacy disk ids").nextInt(3) == 0) {
+            cluster.nodes.forEach(SimulatedNode::assignLegacyDiskId);
+        }
         cluster.nodes.forEach(SimulatedNode::start);
         List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
         workload.start();
