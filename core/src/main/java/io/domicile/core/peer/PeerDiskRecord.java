@@ -56,7 +56,8 @@ public final class PeerDiskRecord {
             return !outdated
                     && (supersededDiskIds.contains(reply.getDiskId())
                             || earlierDiskIds.contains(reply.getDiskId())
-                            || (!listsSupersededDisks && usedDiskIds.containsAll(List.of(diskId, reply.getDiskId()))));
+                            || (mayOmitSupersededDisks()
+                                    && usedDiskIds.containsAll(List.of(diskId, reply.getDiskId()))));
         }
         Lineage reported = reply.getLineage();
         if (reported.getId() == lineage.getId()) {
@@ -65,6 +66,11 @@ public final class PeerDiskRecord {
         boolean isAncestor = reported.getRecoveryCount() == 0 || reported.getId() == lineage.getParentId();
         // Any other lineage is an old one too, unless it comes from a recovery that this shard missed or forgot.
         return isAncestor || (!outdated && reported.getRecoveryCount() <= lineage.getRecoveryCount());
+    }
+
+    /** A record of an older format may be that of a return to the disk, unless the disk has never recovered. */
+    private boolean mayOmitSupersededDisks() {
+        return !listsSupersededDisks && lineage.getRecoveryCount() > 0;
     }
 
     /** Notes that this shard may have forgotten later disks and lineages of the peer. */

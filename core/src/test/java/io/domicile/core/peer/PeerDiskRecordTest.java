@@ -3,9 +3,11 @@ package io.domicile.core.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.HeartbeatReply;
+import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.PeerDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Judges a session on disk 2 by the records of log format 4, which list no superseded disks. */
 class PeerDiskRecordTest {
@@ -33,13 +35,36 @@ class PeerDiskRecordTest {
                 .isFalse();
     }
 
+    @Test
+    void replacementOfDiskThatNeverRecoveredIsNotStale() {
+        PeerDiskRecord record = replayRecords(Lineage.getDefaultInstance(), 1);
+
+        assertThat(record.isStale(NEW_SESSION, REPLY, List.of(), List.of(1L, 2L)))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The old record equals that of a return to the disk", withExceptions = AssertionError.class)
+    void replacementOfDiskThatRecoveredIsNotStale() {
+        HeartbeatReply reply = REPLY.toBuilder().addSupersededDiskIds(1).build();
+
+        assertThat(replayRecords(1).isStale(NEW_SESSION, reply, List.of(), List.of(1L, 2L)))
+                .isFalse();
+    }
+
+    /** The recorded disks have recovered, as a disk does when its node returns to it. */
     private static PeerDiskRecord replayRecords(long... diskIds) {
+        return replayRecords(Lineage.newBuilder().setId(1).setRecoveryCount(1).build(), diskIds);
+    }
+
+    private static PeerDiskRecord replayRecords(Lineage lineage, long... diskIds) {
         // Replay and verdicts append nothing.
         PeerDiskRecord record = new PeerDiskRecord(null, 0);
         for (long diskId : diskIds) {
             record.restoreRecord(PeerDisk.newBuilder()
                     .setSession(NEW_SESSION - 1)
                     .setDiskId(diskId)
+                    .setLineage(lineage)
                     .build());
         }
         return record;
