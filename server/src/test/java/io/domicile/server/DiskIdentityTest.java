@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.client.BlockingClient;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
@@ -52,13 +53,30 @@ class DiskIdentityTest extends ClusterFixture {
                 .isEqualTo(403);
         assertThat(nodes.sendRequest("eu-admin", "POST", "/v1/admin", request).body())
                 .contains("the disk is not destroyed");
-        nodes.stopNode(NODE);
-        Files.move(cluster.getFile(NODE), cluster.getFile("destroyed"));
-        nodes.startNode(NODE);
-        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"replaced\""));
+        replaceDisk();
         recordAttestation(diskId);
 
-        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"disks_to_retire\":[]"));
+        waitForRetirement();
+    }
+
+    @Test
+    void retirementThatEarlierReleaseRecordedAndRefusedHasNoEffect() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        long healthyDiskId = DataDirectory.readDiskId(cluster.getFile("eu-2-0")).orElseThrow();
+        long destroyedDiskId = DataDirectory.readDiskId(cluster.getFile(NODE)).orElseThrow();
+        replaceDisk();
+
+        addToHistory("refused", Map.of("node", "eu-2-0", "disk_id", "%016x".formatted(healthyDiskId)));
+        // Retirements are resumed in the order of the nodes' names, so this one ends last.
+        recordAttestation(destroyedDiskId);
+        waitForRetirement();
+
+        assertThat(nodes.openClient("eu-admin").asBlocking().retireDisk(NODE_ID, destroyedDiskId))
+                .flatMap(report -> report.status().stream().toList())
+                .flatMap(ShardStatus::getHoldersList)
+                .filteredOn(Holder::getRetired)
+                .map(Holder::getDiskId)
+                .containsOnly(destroyedDiskId);
     }
 
     /** A node can resume between the check that it is unreachable and the record of the attestation. */
@@ -76,16 +94,27 @@ class DiskIdentityTest extends ClusterFixture {
                 .hasMessageContaining("disk %016x of node eu-3-0 was retired", diskId);
     }
 
+    private void replaceDisk() throws IOException, InterruptedException {
+        nodes.stopNode(NODE);
+        Files.move(cluster.getFile(NODE), cluster.getFile("destroyed"));
+        nodes.startNode(NODE);
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"replaced\""));
+    }
+
+    private void waitForRetirement() throws IOException, InterruptedException {
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"disks_to_retire\":[]"));
+    }
+
     private void recordAttestation(long diskId) {
-        AdminRequest.History.Entry entry = new AdminRequest.History.Entry(
-                "eu",
-                "retire_disk",
-                Instant.EPOCH.toString(),
-                "alice",
-                Map.of("node", NODE, "disk_id", "%016x".formatted(diskId)));
+        addToHistory("interrupted", Map.of("node", NODE, "disk_id", "%016x".formatted(diskId), "final", true));
+    }
+
+    private void addToHistory(String name, Map<String, Object> details) {
+        AdminRequest.History.Entry entry =
+                new AdminRequest.History.Entry("eu", "retire_disk", Instant.EPOCH.toString(), "alice", details);
 
         new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0")))
-                .addToHistory("interrupted", ByteString.copyFrom(StrictJson.encode(entry)))
+                .addToHistory(name, ByteString.copyFrom(StrictJson.encode(entry)))
                 .join();
     }
 

@@ -61,8 +61,8 @@ final class OperatorHistory {
                 session,
                 caller,
                 RETIRE_DISK,
-                retired.node() + "/" + retired.diskId(),
-                new TreeMap<>(Map.of("node", retired.node(), "disk_id", retired.diskId())));
+                retired.node() + "/" + retired.diskId() + "/final",
+                describeAttestation(retired));
         long deadlineMillis = CatalogSession.getNowMillis() + RETIRE_TIMEOUT_MILLIS;
         while (!sendAttestation(survey.topology(), retired)) {
             if (CatalogSession.getNowMillis() >= deadlineMillis) {
@@ -86,11 +86,15 @@ final class OperatorHistory {
         }
         Surveyor.Survey survey = surveyor.surveyShards().join();
         for (DiskState disk : DiskState.listDisks(survey.topology(), survey.reports())) {
-            if (!disk.state().equals(DiskState.RETIRED)
-                    && attestations.contains(Map.of("node", disk.node(), "disk_id", disk.diskId()))) {
+            if (!disk.state().equals(DiskState.RETIRED) && attestations.contains(describeAttestation(disk))) {
                 sendAttestation(survey.topology(), disk);
             }
         }
+    }
+
+    /** The entries of release 0.2.0 lack {@code final}: it also recorded attestations that the shards then refused. */
+    private static Map<String, Object> describeAttestation(DiskState disk) {
+        return new TreeMap<>(Map.of("node", disk.node(), "disk_id", disk.diskId(), "final", true));
     }
 
     /** The peers of a node can still reach it when this node cannot, and they notice its end only after a timeout. */
