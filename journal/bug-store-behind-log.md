@@ -10,7 +10,7 @@ because its sequence number was used.
 
 **Fix.** `StoreCommits` logs the store's commit number at each start and after each checkpoint, before a truncation or a merge
 drops entries. A store below that number is durably marked as damaged. Its next commit gets a higher number, so the missing
-files cannot return later and pass. A log without such a record is trusted, so an upgrade distrusts nothing.
+files cannot return later and pass. A log without such a record is trusted, unless [a tool has replaced the store](bug-replaced-store-trusted-at-upgrade.md).
 
 - The number alone missed a copy that took the log's manifest after its segments. The record therefore also names the
   truncation that it allows, and an untrusted start merges unless it finds that record. This covers copies of older releases too.

@@ -15,8 +15,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -49,7 +51,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
-    private static final String STORE_MARKER_NAME = "present";
+    static final String STORE_MARKER_NAME = "present";
 
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
@@ -119,6 +121,7 @@ public final class DataDirectory implements AutoCloseable {
     private final TrustMarker marker;
     private volatile boolean untrusted;
     private volatile boolean unverified;
+    private volatile Set<Integer> replacedStoreIndexes = Set.of();
     private boolean renewalFailed;
 
     private DataDirectory(DirectoryLock lock, DiskLabel label, TrustMarker marker, boolean untrusted) {
@@ -176,9 +179,12 @@ public final class DataDirectory implements AutoCloseable {
                 if (unverified) {
                     marker.keepInconclusive();
                 }
+                Set<Integer> replacedStoreIndexes =
+                        untrusted ? Set.of() : findReplacedStores(lock.directory, stamp, marker);
                 createLayout(lock.directory, label);
                 DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
                 directory.unverified = unverified;
+                directory.replacedStoreIndexes = replacedStoreIndexes;
                 directory.renewTrustMarker();
                 return directory;
             } catch (IOException | RuntimeException e) {
@@ -246,10 +252,16 @@ public final class DataDirectory implements AutoCloseable {
         return unverified;
     }
 
+    /** Returns whether a tool has replaced or deleted files of the shard's store. It is false after {@link #markTrusted}. */
+    public boolean isStoreReplaced(int shardIndex) {
+        return replacedStoreIndexes.contains(shardIndex);
+    }
+
     /** Trusts the directory from now on. Call it once every shard has durably recorded that it must recover. */
     public synchronized void markTrusted() {
         untrusted = false;
         unverified = false;
+        replacedStoreIndexes = Set.of();
         renewTrustMarker();
     }
 
@@ -259,7 +271,7 @@ public final class DataDirectory implements AutoCloseable {
      * tries again.
      */
     public synchronized void renewTrustMarker() {
-        if (untrusted || unverified || !lock.channel.isOpen()) {
+        if (untrusted || unverified || !replacedStoreIndexes.isEmpty() || !lock.channel.isOpen()) {
             return;
         }
         try {
@@ -320,7 +332,8 @@ public final class DataDirectory implements AutoCloseable {
         }
         for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
             Path storeDirectory = Files.createDirectories(getStoreDirectory(directory, shardIndex));
-            Files.write(storeDirectory.resolve(STORE_MARKER_NAME), new byte[0]);
+            // A truncation would change the modification time, which StoreFileTimes compares.
+            Files.write(storeDirectory.resolve(STORE_MARKER_NAME), new byte[0], CREATE, WRITE);
             FileDisk.syncDirectory(storeDirectory);
             FileDisk.syncDirectory(storeDirectory.resolve(".."));
         }
@@ -334,6 +347,17 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         return true;
+    }
+
+    private static Set<Integer> findReplacedStores(Path directory, Stamp stamp, TrustMarker marker) throws IOException {
+        Optional<FileTime> trustTime = marker.readBirthTime();
+        Set<Integer> shardIndexes = new HashSet<>();
+        for (int shardIndex = 0; trustTime.isPresent() && shardIndex < stamp.shardCount(); shardIndex++) {
+            if (StoreFileTimes.isReplaced(getStoreDirectory(directory, shardIndex), trustTime.get())) {
+                shardIndexes.add(shardIndex);
+            }
+        }
+        return shardIndexes;
     }
 
     /** Keeps a mode without access for others, since an operator has chosen that. */

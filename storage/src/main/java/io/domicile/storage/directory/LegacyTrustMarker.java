@@ -136,7 +136,7 @@ final class LegacyTrustMarker {
         }
     }
 
-    private List<Path> listAnchors() throws IOException {
+    List<Path> listAnchors() throws IOException {
         return TrustMarker.listEntries(directory, "anchor-");
     }
 }

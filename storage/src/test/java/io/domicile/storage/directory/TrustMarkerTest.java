@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -68,6 +69,61 @@ class TrustMarkerTest {
         }
         assertThat(isUntrusted()).isTrue();
         assertThat(isUntrusted()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rm $STORE/*-*",
+                "rm -r $STORE && cp -a backup $STORE",
+                "rm -r $STORE && cp -r backup $STORE",
+                "rm -r $STORE && mv backup $STORE",
+                "rm $STORE/* && cp backup/* $STORE",
+                "touch $STORE/segment-1 && cp -a backup/. $STORE",
+                "rm $STORE/segment-0 && cp -a backup/. $STORE"
+            })
+    void deletedOrRestoredStoreFilesAreRecognized(String command) throws Exception {
+        changeStoreAfterBackup(command);
+
+        assertThat(isStoreReplaced()).isTrue();
+        assertThat(isStoreReplaced()).as("after an interrupted start").isTrue();
+    }
+
+    @Test
+    void emptiedStoreBesideLegacyMarkerIsRecognized() throws Exception {
+        writeLegacyMarker();
+        changeStoreAfterBackup("rm $STORE/*-*");
+
+        assertThat(isStoreReplaced()).isTrue();
+        assertThat(isStoreReplaced()).as("after an interrupted start").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The file times equal those after chmod", withExceptions = AssertionError.class)
+    void restoreThatOnlyOverwritesStoreFilesIsRecognized() throws Exception {
+        changeStoreAfterBackup("echo new > $STORE/manifest-a && cp -a backup/. $STORE");
+
+        assertThat(isStoreReplaced()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "chmod -R go-rwx data", "find data -exec touch {} +", "cp -al data links"})
+    void changeOfMetadataReplacesNeitherIdleNorUsedStore(String command) throws Exception {
+        runShell("touch data && " + command);
+        assertThat(isStoreReplaced()).isFalse();
+
+        changeStoreAfterBackup("touch $STORE/segment-1 && sleep 0.02 && " + command);
+        assertThat(isStoreReplaced()).isFalse();
+    }
+
+    @Test
+    void storeOfCopyThatHasRecoveredIsNotReplaced() throws Exception {
+        changeStoreAfterBackup("mv data original && cp -a original data");
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            directory.markTrusted();
+        }
+
+        assertThat(isStoreReplaced()).isFalse();
     }
 
     @Test
@@ -213,6 +269,20 @@ class TrustMarkerTest {
         try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
             assertThat(directory.isUntrusted()).as("untrusted").isFalse();
             assertThat(directory.isUnverified()).as("unverified").isFalse();
+        }
+    }
+
+    /** Runs {@code command} with the variable {@code STORE}, after a node has written that store and {@code backup} has copied it. */
+    private void changeStoreAfterBackup(String command) throws Exception {
+        String prefix = "STORE=data/shard-0/store && ";
+        runShell(prefix + "touch data $STORE/manifest-a $STORE/segment-0 && cp -a $STORE backup");
+        runShell(prefix + command);
+    }
+
+    private boolean isStoreReplaced() {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUntrusted()).isFalse();
+            return directory.isStoreReplaced(0);
         }
     }
 

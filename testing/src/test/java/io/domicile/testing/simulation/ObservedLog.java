@@ -1,8 +1,11 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.StoreCommit;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -23,11 +26,16 @@ final class ObservedLog implements WriteAheadLog {
     private final Consumer<ByteString> replayObserver;
     private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
+    /** The replay names no commit of the store, like that of an earlier release's log. */
+    private final boolean omitsStoreCommits;
+
     ObservedLog(
             WriteAheadLog delegate,
             IntConsumer durableWriteObserver,
             Consumer<ByteString> appendObserver,
-            Consumer<ByteString> replayObserver) {
+            Consumer<ByteString> replayObserver,
+            boolean omitsStoreCommits) {
+        this.omitsStoreCommits = omitsStoreCommits;
         this.replayObserver = replayObserver;
         this.appendObserver = appendObserver;
         this.delegate = delegate;
@@ -39,8 +47,22 @@ final class ObservedLog implements WriteAheadLog {
         delegate.replay(record -> {
             Markers.visitWriteNumbers(record.toString(StandardCharsets.ISO_8859_1), durableWriteObserver);
             replayObserver.accept(record);
-            consumer.accept(record);
+            consumer.accept(omitsStoreCommits ? clearStoreCommit(record) : record);
         });
+    }
+
+    private static ByteString clearStoreCommit(ByteString encoded) {
+        try {
+            LogRecord record = LogRecord.parseFrom(encoded);
+            return record.hasStoreCommit()
+                    ? record.toBuilder()
+                            .setStoreCommit(StoreCommit.getDefaultInstance())
+                            .build()
+                            .toByteString()
+                    : encoded;
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a replayed record does not decode", e);
+        }
     }
 
     @Override

@@ -86,7 +86,8 @@ final class SimulatedShard implements Network {
                 sharedLog.openStream(index, this::execute, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 this::observeAppend,
-                record -> observeLogRecord(record, 0));
+                record -> observeLogRecord(record, 0),
+                node.hasLegacyLog);
         String shardName = machine + "/" + index;
         store = new ObservedStore(
                 SegmentStore.open(
@@ -112,6 +113,9 @@ final class SimulatedShard implements Network {
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
+        if (node.hasReplacedStore) {
+            shard.markStoreReplaced();
+        }
         node.getDevice().wasEverDistrusted |= identity.untrusted() || store.isDamaged() || log.isDamaged();
         if (!store.isDamaged()) {
             node.getDevice().incompleteStores.clear(index);

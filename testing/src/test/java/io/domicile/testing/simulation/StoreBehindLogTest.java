@@ -53,6 +53,42 @@ class StoreBehindLogTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeThatWasReplacedBeforeUpgradeCopiesWhatItLacks(boolean isStoreEmpty) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            writeAndCheckpoint(script, "old");
+            Snapshot earlier = isStoreEmpty ? Snapshot.EMPTY : takeSnapshot(node);
+            writeAndCheckpoint(script, "new");
+
+            restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier));
+            node.hasLegacyLog = true;
+            node.hasReplacedStore = true;
+            node.release();
+
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void completeStoreStaysTrusted(boolean hasLegacyLog, boolean hasReplacedStore) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            writeAndCheckpoint(script, "new");
+
+            node.holdDown(true);
+            node.hasLegacyLog = hasLegacyLog;
+            node.hasReplacedStore = hasReplacedStore;
+            node.release();
+
+            script.runForMillis(100);
+            assertThat(script.listGroups(node)).isNotEmpty().noneMatch(GroupStatus::getRecovering);
+        });
+    }
+
     @Test
     void missingStoreFilesAreDistrustedWhenTheyReturn() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
