@@ -17,5 +17,5 @@ disk ends nothing there, or one start of all nodes without their volumes would n
 **Tests.** `ReplacedDiskTest.secondDiskDoesNotVoteAfterFirstHasReturned`, `ForeignWitnessTest.returnToReplacedDiskIsRevealed`, and
 the simulator's `REPLACED_DISK_RETURN`.
 
-**Cost.** New fields in the log, heartbeat replies and disk reports. A former peer that has missed the return of an earlier disk
-makes it recover once more.
+**Cost.** New fields in the log, heartbeat replies and disk reports. A former peer that had missed the return of an earlier disk
+[made it recover once more](bug-former-peer-distrusts-returned-disk.md).

@@ -231,6 +231,7 @@ public final class Heartbeats {
         if (from.acceptFrame(frame)) {
             link.acceptedSession = session.getId();
             link.trusted = heartbeat.getTrusted();
+            heartbeat.getEndedLineageIdsList().forEach(session::recordEndedLineage);
         }
         from.recordHeartbeat(heartbeat);
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
@@ -381,6 +382,7 @@ public final class Heartbeats {
                 .setRequestRate(load.getLocalRate())
                 .setBacklogMillis(network.getBacklogMillis(peer.getNodeId()))
                 .setStaleSession(link.staleSession)
+                .addAllEndedLineageIds(peer.getDiskRecord().getEndedLineageIds())
                 .setTrusted(link.sharesPartition
                         && session.isSettled()
                         && groups.getGroups().stream().noneMatch(RaftGroup::isRecovering))

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What this shard durably knows about the disks of one {@link Peer}. It alone decides whether a session is stale. */
 public final class PeerDiskRecord {
@@ -26,6 +27,7 @@ public final class PeerDiskRecord {
 
     private long diskId;
     private Lineage lineage = Lineage.getDefaultInstance();
+    private List<Long> endedLineageIds = List.of();
     private long durablePosition;
     private long persistedPosition;
     private long nextPersistenceMillis;
@@ -41,6 +43,11 @@ public final class PeerDiskRecord {
         return diskId;
     }
 
+    /** Lists the lineages of the previous disk, if the last session began by distrusting an earlier disk. */
+    public List<Long> getEndedLineageIds() {
+        return endedLineageIds;
+    }
+
     /**
      * Returns whether a new session trusts a disk that lacks something that the peer once reported durable. An unknown
      * disk is a later one: it recovers with the voters alone, so a learner or a former peer can first meet it trusted.
@@ -54,6 +61,7 @@ public final class PeerDiskRecord {
         }
         if (reply.getDiskId() != diskId) {
             return !outdated
+                    && !reply.getLineage().getEndedLineageIdsList().contains(lineage.getId())
                     && (supersededDiskIds.contains(reply.getDiskId())
                             || earlierDiskIds.contains(reply.getDiskId())
                             || (mayOmitSupersededDisks()
@@ -86,6 +94,12 @@ public final class PeerDiskRecord {
         if (newSession == session && !outdated) {
             return;
         }
+        // Id 0 is not unique: it precedes the first recovery of every disk.
+        endedLineageIds = reply.getUntrusted() && supersededDiskIds.contains(reply.getDiskId())
+                ? Stream.of(lineage.getId(), lineage.getParentId())
+                        .filter(id -> id != 0)
+                        .toList()
+                : List.of();
         if (session != 0) {
             supersededDiskIds.add(diskId);
         }

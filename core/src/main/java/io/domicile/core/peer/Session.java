@@ -57,6 +57,7 @@ public final class Session {
                     .setId(newId)
                     .setParentId(lineage.getId())
                     .setRecoveryCount(lineage.getRecoveryCount() + 1)
+                    .addAllEndedLineageIds(lineage.getEndedLineageIdsList())
                     .build();
             persistLineage();
         }
@@ -82,6 +83,14 @@ public final class Session {
 
     public void restoreLineage(Lineage persisted) {
         lineage = persisted;
+    }
+
+    /** Stores that this disk is newer than the lineage {@code lineageId} of another disk, for peers that know only that. */
+    public void recordEndedLineage(long lineageId) {
+        if (!lineage.getEndedLineageIdsList().contains(lineageId)) {
+            lineage = lineage.toBuilder().addEndedLineageIds(lineageId).build();
+            persistLineage();
+        }
     }
 
     void persistLineage() {

@@ -83,6 +83,50 @@ class ReplacedDiskTest {
     }
 
     @Test
+    void formerPeerAcceptsDiskWhoseReturnItMissed() {
+        FaultScript.run(script -> {
+            MapEditor editor = new MapEditor(script.cluster, EU);
+            Machine spare = script.cluster.listSpares(EU).getFirst();
+            SimulatedNode peer = script.getNode(EU, spare.region);
+            SimulatedNode node = script.getNode(EU, (spare.region + 1) % Topology.REGION_COUNT);
+            Device first = node.getDevice();
+            replaceDisk(script, node);
+            addNode(script, editor, spare);
+            editMap(script, editor, topology -> MapEdits.drainNode(topology, peer.machine.name));
+            script.waitUntil(() -> script.listGroups(peer).isEmpty());
+            peer.holdDown(true);
+            restartOnDevice(node, first);
+            script.runForMillis(10_000);
+            assertThat(script.listGroups(node)).noneMatch(GroupStatus::getRecovering);
+            node.crash(false);
+
+            peer.release();
+            editMap(script, editor, topology -> MapEdits.resumeNode(topology, peer.machine.name));
+
+            assertThat(script.listGroups(peer)).isNotEmpty();
+            assertThat(script.getCounter(peer, STALE_DISKS_COUNTER)).isZero();
+        });
+    }
+
+    /** The first disk has ended the second one's first lineage, but not the lineage of its return. */
+    @Test
+    void peersDetectSecondReturnOfDisk() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            Device first = node.getDevice();
+            replaceDisk(script, node);
+
+            for (Device device : List.of(first, node.getDevice(), first)) {
+                long detectionCount = script.sumCounters(EU, STALE_DISKS_COUNTER);
+                restartOnDevice(node, device);
+                script.waitUntilSettled();
+
+                assertThat(script.sumCounters(EU, STALE_DISKS_COUNTER)).isGreaterThan(detectionCount);
+            }
+        });
+    }
+
+    @Test
     void peersDetectReturnOfReplacedDisk() {
         FaultScript.run(script -> {
             SimulatedNode node = script.getNode(EU, 2);
