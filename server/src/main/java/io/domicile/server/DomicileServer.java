@@ -163,7 +163,6 @@ public final class DomicileServer implements AutoCloseable {
             server.releaseResources();
             throw e;
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(server::stopProcess, "shutdown"));
         LOG.info(
                 "Node {} listens on {}: port {}, border port {}, HTTP port {}",
                 setup.node.name(),
@@ -211,6 +210,11 @@ public final class DomicileServer implements AutoCloseable {
         releaseResources();
         LOG.info("Stopped");
         terminated.countDown();
+    }
+
+    /** Closes the node when the JVM shuts down. The JVM retains the node until then, even if it is closed earlier. */
+    public void addShutdownHook() {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcess, "shutdown"));
     }
 
     private void stopProcess() {

@@ -34,7 +34,9 @@ public final class ServerCommand implements Callable<Integer> {
         HeapSizer.startSizing(config.dataDirectory());
         VolumeCheck.requireErasableVolume(configFile);
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
-        DomicileServer.start(config, restored).awaitTermination();
+        DomicileServer server = DomicileServer.start(config, restored);
+        server.addShutdownHook();
+        server.awaitTermination();
         return ExitCode.OK;
     }
 }
