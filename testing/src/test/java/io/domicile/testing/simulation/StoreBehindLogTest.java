@@ -67,6 +67,8 @@ class StoreBehindLogTest {
             node.hasReplacedStore = true;
             node.release();
 
+            script.runForMillis(100);
+            assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::getRecovering);
             script.waitUntilSettled();
             assertThat(script.read(EU, "key")).startsWith("new");
         });
