@@ -14,6 +14,7 @@ import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Checks that a process has recovered only what is on the device, whatever the page cache showed it. */
 final class DeviceChecker {
@@ -33,6 +34,21 @@ final class DeviceChecker {
         if (!device.hasFailedSync || device.corrupted) {
             return;
         }
+        readDurableState(
+                cluster,
+                device,
+                shardIndex,
+                (log, store) -> require(
+                        log.getDurablePosition() == recoveredLog.getDurablePosition()
+                                && listCustomers(store).equals(listCustomers(recoveredStore)),
+                        Invariant.DURABILITY,
+                        () -> "shard " + shardIndex + " recovered a state that is not on " + device));
+        cluster.environment.addCount("recoveries_verified_on_device", 1);
+    }
+
+    /** Opens a shard on a copy of what is certain to survive a power loss of {@code device}. */
+    static void readDurableState(
+            Cluster cluster, Device device, int shardIndex, BiConsumer<WriteAheadLog, RecordStore> reader) {
         SimulatedDisk copy = device.disk.copyDurableState((_, _) -> {});
         try (SharedLog log = SharedLog.open(
                         openDirectory(copy, SimulatedNode.LOG_DIRECTORY),
@@ -42,18 +58,11 @@ final class DeviceChecker {
                 SegmentStore store = SegmentStore.open(
                         openDirectory(copy, SimulatedShard.getStoreDirectory(shardIndex)),
                         cluster.scenario.storeSettings())) {
-            require(
-                    log.openStream(shardIndex, Runnable::run, Scheduler.createUnpaced())
-                                            .getDurablePosition()
-                                    == recoveredLog.getDurablePosition()
-                            && listCustomers(store).equals(listCustomers(recoveredStore)),
-                    Invariant.DURABILITY,
-                    () -> "shard " + shardIndex + " recovered a state that is not on " + device);
+            reader.accept(log.openStream(shardIndex, Runnable::run, Scheduler.createUnpaced()), store);
         }
-        cluster.environment.addCount("recoveries_verified_on_device", 1);
     }
 
-    private static List<RecordStore.IndexEntry> listCustomers(RecordStore store) {
+    static List<RecordStore.IndexEntry> listCustomers(RecordStore store) {
         return store.listCustomers(Digest.MIN, Digest.MAX, Integer.MAX_VALUE);
     }
 

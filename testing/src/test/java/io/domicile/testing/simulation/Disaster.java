@@ -2,8 +2,11 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -301,6 +304,7 @@ final class Disaster {
             }
             events.scheduleMillis(random.nextInt(MAX_DOWN_MILLIS), node::release);
         }
+        reportSurvivingChanges();
         cluster.restartDestroyedNodes(jurisdiction);
         cluster.membershipChecker.forgetReleases(jurisdiction);
         lagEndings.forEach(Runnable::run);
@@ -313,6 +317,23 @@ final class Disaster {
             operator.setRecoveryListener(endLoss);
             operator.start();
         });
+    }
+
+    private void reportSurvivingChanges() {
+        Map<Digest, Long> storedSequences = new HashMap<>();
+        List<LoggedChange> loggedChanges = new ArrayList<>();
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            for (int index = 0; index < cluster.scenario.topology().shardCount() && !node.isLeaving; index++) {
+                DeviceChecker.readDurableState(cluster, node.getDevice(), index, (log, store) -> {
+                    DeviceChecker.listCustomers(store)
+                            .forEach(entry -> storedSequences.merge(entry.digest(), entry.sequence(), Math::max));
+                    log.replay(record -> LoggedChange.parseRecord(
+                                    Slice.copyOf(record).parseMessage(LogRecord.parser()))
+                            .ifPresent(loggedChanges::add));
+                });
+            }
+        }
+        cluster.monitor.gaps.beginLoss(jurisdiction, storedSequences, loggedChanges);
     }
 
     private void checkResponse(Machine machine, Response response) {

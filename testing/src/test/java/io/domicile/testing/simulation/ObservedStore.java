@@ -319,7 +319,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
         Environment.require(
                 replacesRecords || damaged
                         ? header.getSequence() >= nextSequence
-                        : header.getSequence() == nextSequence + skippedCount,
+                        : skippedCount >= 0 && header.getSequence() == nextSequence + skippedCount,
                 Invariant.ONE_HOME,
                 () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
                         + (nextSequence + skippedCount));

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
@@ -132,6 +133,20 @@ final class RecoveryOperator {
         return areAllDestroyed;
     }
 
+    /** A learner must recover without the destroyed node. */
+    private static boolean hasDistrustedVoter(List<RecoveryProcedure.Report> reports) {
+        record VoterNode(int partition, int nodeId) {}
+        List<VoterNode> voters = reports.stream()
+                .flatMap(report -> report.status().getGroupsList().stream())
+                .flatMap(group -> Quorums.listVoters(group.getMembership()).stream()
+                        .map(voter -> new VoterNode(group.getPartition(), voter.getNodeId())))
+                .toList();
+        return reports.stream()
+                .anyMatch(report -> report.status().getGroupsList().stream()
+                        .anyMatch(group -> group.getRecovering()
+                                && voters.contains(new VoterNode(group.getPartition(), report.nodeId()))));
+    }
+
     private void poll() {
         if (isStopped) {
             return;
@@ -155,7 +170,7 @@ final class RecoveryOperator {
                         topology, topology.jurisdictions().get(jurisdiction), reports)
                 .isEmpty()) {
             // A distrusted voter needs an answer from both peers, and the command needs every node.
-            boolean isBlocked = isReconciling || reports.stream().anyMatch(RecoveryProcedure.Report::isRecovering);
+            boolean isBlocked = isReconciling || hasDistrustedVoter(reports);
             blockedPollCount = isBlocked ? blockedPollCount + 1 : 0;
             if (blockedPollCount >= MAX_BLOCKED_POLL_COUNT) {
                 blockedPollCount = 0;
