@@ -31,6 +31,7 @@ import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.warmup.WarmUpThread;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.Disk;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -54,6 +55,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,9 +134,14 @@ public final class DomicileServer implements AutoCloseable {
      * @param restored the data directory may have been rolled back, so the node recovers before it votes or answers
      */
     public static DomicileServer start(NodeConfig config, boolean restored) throws IOException {
+        return start(config, restored, UnaryOperator.identity());
+    }
+
+    static DomicileServer start(NodeConfig config, boolean restored, UnaryOperator<Disk> diskDecorator)
+            throws IOException {
         ClassPreloader.startLinking();
         Logging.configureLog(config.logFile(), config.logLevel());
-        NodeSetup setup = new NodeSetup(config);
+        NodeSetup setup = new NodeSetup(config, diskDecorator);
         DataDirectory.Stamp stamp = new DataDirectory.Stamp(
                 setup.topology.clusterId(),
                 setup.location.jurisdiction().name(),
@@ -234,7 +241,7 @@ public final class DomicileServer implements AutoCloseable {
         }
         RequestAuditor auditor =
                 new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
-        logs.startRecovery(directory, metrics);
+        logs.startRecovery(directory, setup.diskDecorator, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);

@@ -4,6 +4,7 @@ import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.directory.LogDirectory;
+import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.wal.LogSettings;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +27,14 @@ final class NodeLogs implements AutoCloseable {
     private final NavigableMap<Integer, CompletableFuture<SharedLog>> logsByFirstShardIndex = new TreeMap<>();
 
     /** Is called once, before the shards start. */
-    void startRecovery(DataDirectory directory, NodeMetrics metrics) {
+    void startRecovery(DataDirectory directory, UnaryOperator<Disk> diskDecorator, NodeMetrics metrics) {
         for (LogDirectory log : directory.listLogDirectories()) {
             logsByFirstShardIndex.put(
                     log.firstShardIndex(),
                     CompletableFuture.supplyAsync(
                             () -> SharedLog.open(
-                                    new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess),
+                                    diskDecorator.apply(
+                                            new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess)),
                                     LogSettings.DEFAULT,
                                     log.shardCount(),
                                     new CommitPacer(nanos -> metrics.recordCommit(log.firstShardIndex(), nanos))),

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.Volume;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.transport.Identity;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** The files that a {@link NodeConfig} names, read and checked against each other before any port is opened. */
 final class NodeSetup {
@@ -35,8 +37,16 @@ final class NodeSetup {
     /** The background writes of all shards to {@link #volume}. */
     final DeviceSchedule deviceSchedule = new DeviceSchedule(System::nanoTime);
 
+    /** Applied to the directory of each log and store. A test uses it to track unsynced writes. */
+    final UnaryOperator<Disk> diskDecorator;
+
     /** Reads the files. A mismatch is an {@link IllegalArgumentException} whose message is for the operator. */
     NodeSetup(NodeConfig config) throws IOException {
+        this(config, UnaryOperator.identity());
+    }
+
+    NodeSetup(NodeConfig config, UnaryOperator<Disk> diskDecorator) throws IOException {
+        this.diskDecorator = diskDecorator;
         this.config = config;
         topology = readTopology(config.topologyFile());
         node = Addresses.applyOverride(findNode("node", config.node()), config.listen());

@@ -106,6 +106,7 @@ final class ShardRunner implements ShardInput {
                 setup.topology.shardCount(),
                 memoryBytes,
                 setup.deviceSchedule,
+                setup.diskDecorator,
                 this::postEvent,
                 logs);
         try {

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.DeviceSchedule;
@@ -12,6 +13,7 @@ import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 
 /** The log, record store and compute thread of one shard. This is the only class that chooses their implementations. */
 record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, WorkQueue computeQueue)
@@ -31,10 +33,11 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
             int shardCount,
             long memoryBytes,
             DeviceSchedule deviceSchedule,
+            UnaryOperator<Disk> diskDecorator,
             Executor completionExecutor,
             NodeLogs logs) {
-        FileDisk storeDisk =
-                new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess);
+        Disk storeDisk = diskDecorator.apply(
+                new FileDisk(directory.getStoreDirectory(shardIndex), completionExecutor, FatalErrors::haltProcess));
         Scheduler scheduler = new Scheduler(deviceSchedule);
         SegmentStoreSettings storeSettings = SegmentStoreSettings.DEFAULT.withCacheBytes(
                 Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / shardCount) / CACHE_DIVISOR,

@@ -9,6 +9,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.Disk;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -40,6 +42,7 @@ final class RunningCluster {
     private final Map<String, HttpClient> clients = new HashMap<>();
     private final List<DomicileClient> javaClients = new ArrayList<>();
     private final Map<String, DomicileServer> servers = new HashMap<>();
+    private BiFunction<String, Disk, Disk> diskDecorator = (_, disk) -> disk;
 
     RunningCluster(TestCluster cluster) throws IOException {
         this.cluster = cluster;
@@ -50,6 +53,11 @@ final class RunningCluster {
         for (String node : addresses.keySet()) {
             writeTopologyFile(node, topology);
         }
+    }
+
+    /** {@code decorator} receives the name of a starting node, and the directory of one of its logs or stores. */
+    void setDiskDecorator(BiFunction<String, Disk, Disk> decorator) {
+        diskDecorator = decorator;
     }
 
     Topology getTopology() {
@@ -133,7 +141,8 @@ final class RunningCluster {
 
     void formatDirectory(String node, String stampedNode) {
         DataDirectory.format(
-                cluster.getFile(node), new DataDirectory.Stamp("test", node.substring(0, 2), stampedNode, 1));
+                cluster.getFile(node),
+                new DataDirectory.Stamp("test", node.substring(0, 2), stampedNode, topology.shardCount()));
     }
 
     DomicileServer startNode(String node) throws IOException {
@@ -141,7 +150,8 @@ final class RunningCluster {
         for (int port : List.of(address.port(), address.borderPort(), address.httpPort())) {
             reservedPorts.get(port).setReuseAddress(true);
         }
-        DomicileServer server = DomicileServer.start(createConfig(node), false);
+        DomicileServer server =
+                DomicileServer.start(createConfig(node), false, disk -> diskDecorator.apply(node, disk));
         servers.put(node, server);
         return server;
     }

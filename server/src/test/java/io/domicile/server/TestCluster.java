@@ -24,6 +24,11 @@ public final class TestCluster {
     private final Map<String, CertificateAuthority> authorities = new HashMap<>();
 
     public TestCluster(Path directory) throws IOException {
+        this(directory, 1);
+    }
+
+    /** Each shard has one partition. */
+    TestCluster(Path directory, int shardCount) throws IOException {
         this.directory = directory;
         List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
         int nodeId = 0;
@@ -45,7 +50,7 @@ public final class TestCluster {
             }
             jurisdictions.add(new Topology.Jurisdiction(name, regions));
         }
-        topology = new Topology("test", 1, 1, jurisdictions, List.of());
+        topology = new Topology("test", shardCount, shardCount, jurisdictions, List.of());
         Files.write(getFile("topology.json"), StrictJson.encode(topology));
         Files.writeString(getFile("cluster.secret"), "ab".repeat(32) + "\n");
     }
