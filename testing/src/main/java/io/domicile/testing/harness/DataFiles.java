@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Copies and damages the data directory of a node that is down or paused. */
 public final class DataFiles {
+    /** The location of a flipped bit. */
+    record Corruption(Path file, int offset) {}
+
     private DataFiles() {}
 
     /** Makes {@code target} a copy of {@code source} with the same attributes, as a backup tool would. */
@@ -28,7 +31,7 @@ public final class DataFiles {
     }
 
     /** Flips one bit of a random non-zero byte, since most of a preallocated file is unused, and says which. */
-    static String corruptRandomFile(Path directory, RandomGenerator random) throws IOException {
+    static Corruption corruptRandomFile(Path directory, RandomGenerator random) throws IOException {
         List<Path> files;
         try (Stream<Path> paths = Files.walk(directory)) {
             files = new ArrayList<>(paths.filter(Files::isRegularFile).sorted().toList());
@@ -46,7 +49,7 @@ public final class DataFiles {
                     output.seek(offset);
                     output.write(bytes[offset] ^ (1 << random.nextInt(Byte.SIZE)));
                 }
-                return directory.relativize(file) + " at offset " + offset;
+                return new Corruption(file, offset);
             }
         }
         throw new IOException("directory " + directory + " holds no non-zero byte");

@@ -73,19 +73,19 @@ final class FaultInjector {
                     return;
                 }
                 SplittableRandom changeRandom = random.split();
-                operator.runChange(
-                        chooseElement(List.of(MembershipOperator.Change.values()), changeRandom),
-                        changeRandom,
-                        () -> injectOverlappingFaults(changeRandom));
+                MembershipOperator.Change change =
+                        chooseElement(List.of(MembershipOperator.Change.values()), changeRandom);
+                operator.runChange(change, changeRandom, () -> injectOverlappingFaults(change, changeRandom));
             }
         }
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
     }
 
     /** Injects one or two faults during a membership change. A third of them are region losses. */
-    private void injectOverlappingFaults(SplittableRandom random) throws IOException, InterruptedException {
+    private void injectOverlappingFaults(MembershipOperator.Change change, SplittableRandom random)
+            throws IOException, InterruptedException {
         List<FaultKind> kinds = Stream.of(FaultKind.values())
-                .filter(kind -> !kind.losesState() || !supervisor.hasDeadNode())
+                .filter(kind -> !kind.losesState() || !(supervisor.hasDeadNode() || change.rebuildsRegion()))
                 .toList();
         for (int count = random.nextInt(1, 3); count > 0; count--) {
             Thread.sleep(random.nextInt(MAX_INTERVAL_MILLIS));
@@ -227,7 +227,9 @@ final class FaultInjector {
     }
 
     private List<String> listRegions() {
-        return jurisdiction.regions().stream().map(Topology.Region::name).toList();
+        return cluster.getTopology().findJurisdiction(jurisdiction.name()).orElseThrow().regions().stream()
+                .map(Topology.Region::name)
+                .toList();
     }
 
     private static boolean isNodeOf(Identity identity, String region) {

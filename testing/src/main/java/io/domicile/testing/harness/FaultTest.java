@@ -61,8 +61,8 @@ final class FaultTest {
             Runtime.getRuntime().addShutdownHook(shutdownHook);
             try {
                 cluster.getProcesses().start();
-                try (RecordingClients clients =
-                        new RecordingClients(cluster.getProcesses().getDirectory(), log)) {
+                try (RecordingClients clients = new RecordingClients(
+                        cluster.getProcesses().getDirectory(), settings.changesMembership(), log)) {
                     runWorkload(cluster, clients);
                 }
             } finally {
@@ -95,7 +95,7 @@ final class FaultTest {
                         backupDirectory,
                         log))
                 .toList();
-        List<CallChecker.Outage> outages = injectFaults(cluster, supervisors, fileChecker);
+        List<CallChecker.Outage> outages = injectFaults(cluster, clients, supervisors, fileChecker);
 
         log.printEvent("all faults are healed; waiting for the moves to finish");
         Map<Integer, String> residences = workload.finishCustomers(RECOVERY_TIMEOUT);
@@ -122,7 +122,7 @@ final class FaultTest {
 
     /** Runs one injector per jurisdiction. Their first faults together cover every kind. */
     private List<CallChecker.Outage> injectFaults(
-            ProxiedCluster cluster, List<NodeSupervisor> supervisors, FileChecker fileChecker)
+            ProxiedCluster cluster, RecordingClients clients, List<NodeSupervisor> supervisors, FileChecker fileChecker)
             throws InterruptedException {
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);
@@ -132,8 +132,9 @@ final class FaultTest {
             Topology.Jurisdiction jurisdiction =
                     cluster.getTopology().jurisdictions().get(index);
             NodeSupervisor supervisor = supervisors.get(index);
-            MembershipOperator operator =
-                    settings.changesMembership() ? new MembershipOperator(cluster, supervisor, fileChecker, log) : null;
+            MembershipOperator operator = settings.changesMembership()
+                    ? new MembershipOperator(cluster, clients, supervisor, fileChecker, log)
+                    : null;
             FaultInjector injector = new FaultInjector(cluster, jurisdiction, supervisor, operator, log);
             List<FaultKind> initialKinds = IntStream.iterate(
                             index, kindIndex -> kindIndex < kinds.size(), kindIndex -> kindIndex + supervisors.size())

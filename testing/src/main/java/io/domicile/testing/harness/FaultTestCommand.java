@@ -31,7 +31,9 @@ public final class FaultTestCommand implements Callable<Integer> {
     @Option(names = "--nodes-per-region", paramLabel = "N", description = "The cluster has nine regions.")
     private int nodesPerRegion = 1;
 
-    @Option(names = "--membership", description = "Also add, drain, remove and replace nodes during the faults.")
+    @Option(
+            names = "--membership",
+            description = "Also add, drain, remove and replace nodes, and replace and recover regions.")
     private boolean changesMembership;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run creates its own directory.")

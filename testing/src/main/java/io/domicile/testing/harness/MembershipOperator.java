@@ -3,6 +3,7 @@ package io.domicile.testing.harness;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.local.LocalStatus;
+import io.domicile.protocol.Topology;
 import io.domicile.testing.harness.RunLog.Check;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +18,11 @@ final class MembershipOperator {
     private static final int MAX_NODES_PER_REGION = 3;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** A change of one region. All but {@link #ADD} and {@link #ROLLING_RESTART} need a second node there. */
+    /** The lists in the output of {@code region recover} that name a loss. */
+    private static final List<String> LOSS_FIELDS = List.of(
+            "lost_customers", "undone_moves", "unrepeated_erasures", "customers_with_gaps", "rolled_back_customers");
+
+    /** An operator's procedure. */
     enum Change {
         /** A new node joins, and the balancer gives it replicas. */
         ADD,
@@ -28,17 +33,37 @@ final class MembershipOperator {
         /** A node's disk is destroyed. The node is removed as dead, and its disk is retired. */
         DEAD_NODE_REMOVED,
         /** The region's nodes restart gracefully, one after another. */
-        ROLLING_RESTART
+        ROLLING_RESTART,
+        /** A region's disks are destroyed. A new region replaces it, and the disks are retired. */
+        REGION_REPLACE,
+        /** All nodes are killed. Two or three regions start on complete copies, and need {@code region recover}. */
+        REGION_RECOVER;
+
+        boolean needsSecondNode() {
+            return this == DRAIN || this == DEAD_NODE_RETURNS || this == DEAD_NODE_REMOVED;
+        }
+
+        boolean rebuildsRegion() {
+            return this == REGION_REPLACE || this == REGION_RECOVER;
+        }
     }
 
     private final ProxiedCluster cluster;
+    private final RecordingClients clients;
     private final NodeSupervisor supervisor;
     private final FileChecker fileChecker;
     private final RunLog log;
     private final CommandRunner commands;
+    private int lastRegionNumber = Topology.REGION_COUNT;
 
-    MembershipOperator(ProxiedCluster cluster, NodeSupervisor supervisor, FileChecker fileChecker, RunLog log) {
+    MembershipOperator(
+            ProxiedCluster cluster,
+            RecordingClients clients,
+            NodeSupervisor supervisor,
+            FileChecker fileChecker,
+            RunLog log) {
         this.cluster = cluster;
+        this.clients = clients;
         this.supervisor = supervisor;
         this.fileChecker = fileChecker;
         this.log = log;
@@ -53,16 +78,17 @@ final class MembershipOperator {
         List<LocalStatus.Node> regionNodes = nodes.stream()
                 .filter(each -> each.region().equals(node.region()))
                 .toList();
-        boolean isAdd = change == Change.ADD;
-        if (isAdd && regionNodes.size() >= MAX_NODES_PER_REGION) {
+        if (change == Change.ADD && regionNodes.size() >= MAX_NODES_PER_REGION) {
             drainNode(regionNodes.getLast(), faults);
-        } else if (!isAdd && change != Change.ROLLING_RESTART && regionNodes.size() == 1) {
+        } else if (change.needsSecondNode() && regionNodes.size() == 1) {
             addNode(node.region(), faults);
         }
         switch (change) {
             case ADD -> addNode(node.region(), faults);
             case DRAIN -> drainNode(node, faults);
             case DEAD_NODE_RETURNS, DEAD_NODE_REMOVED -> replaceDeadNode(change, node, faults);
+            case REGION_REPLACE -> replaceRegion(clients.getReplaceableRegion(node.jurisdiction()), faults);
+            case REGION_RECOVER -> recoverRegions(node, random.nextBoolean(), faults);
             case ROLLING_RESTART -> {
                 recordChange(change, node.region());
                 for (LocalStatus.Node each : regionNodes) {
@@ -114,20 +140,75 @@ final class MembershipOperator {
         waitUntil("dead node " + node.name() + " still has replicas", () -> countReplicas(node) == 0);
         if (change == Change.DEAD_NODE_REMOVED) {
             supervisor.wipeNode(node.name());
-            retireDisks(node);
+            retireDisks(node, node.region());
         }
         supervisor.releaseDeadNode(change == Change.DEAD_NODE_RETURNS);
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
     }
 
-    private void retireDisks(LocalStatus.Node node) throws IOException, InterruptedException {
+    private void replaceRegion(String oldRegion, FaultStep faults) throws IOException, InterruptedException {
+        supervisor.replaceCorruptedDisk();
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
-        for (JsonNode disk : commands.runUntilSuccess("disk", "list", "--region", node.region())
-                .required("disks")) {
+        List<LocalStatus.Node> oldNodes = listRegionNodes(oldRegion);
+        lastRegionNumber++;
+        String newRegion = oldNodes.getFirst().jurisdiction() + "-" + lastRegionNumber;
+        recordChange(Change.REGION_REPLACE, oldRegion + " by " + newRegion);
+        supervisor.killNodes(oldRegion);
+        for (LocalStatus.Node node : oldNodes) {
+            supervisor.wipeNode(node.name());
+        }
+        clients.closeRegion(oldRegion);
+        cluster.installRegion(oldRegion, newRegion, oldNodes.size());
+        listRegionNodes(newRegion).forEach(fileChecker::addNode);
+        supervisor.startNodes(newRegion);
+        faults.run();
+        for (LocalStatus.Node node : oldNodes) {
+            retireDisks(node, newRegion);
+        }
+        clients.openRegion(cluster.getProcesses().getDirectory(), newRegion);
+    }
+
+    /** No change is lost, so every check of the history stays exact. */
+    private void recoverRegions(LocalStatus.Node survivor, boolean copiesSurvivor, FaultStep faults)
+            throws IOException, InterruptedException {
+        supervisor.replaceCorruptedDisk();
+        supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+        recordChange(Change.REGION_RECOVER, survivor.region() + (copiesSurvivor ? ", which is a copy too" : ""));
+        supervisor.killNodes(survivor.jurisdiction());
+        // A node refuses a disk from before a recovery.
+        supervisor.discardBackups();
+        for (LocalStatus.Node node : supervisor.listNodes()) {
+            if (copiesSurvivor || !node.region().equals(survivor.region())) {
+                supervisor.replaceFilesWithCopy(node);
+            }
+        }
+        supervisor.startNodes(survivor.jurisdiction());
+        JsonNode result = commands.runUntilSuccess(
+                "region", "recover", survivor.region(), "--region", survivor.region(), "--accept-data-loss");
+        log.printEvent(survivor.jurisdiction() + ": recovered to incarnation " + result.required("incarnation"));
+        if (result.required("incarnation").asInt() == 0
+                || LOSS_FIELDS.stream()
+                        .anyMatch(field -> !result.required(field).isEmpty())) {
+            log.reportViolation(Check.RECOVERY, "'region recover' on complete copies returned " + result);
+        }
+        faults.run();
+        supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+    }
+
+    private List<LocalStatus.Node> listRegionNodes(String region) {
+        return supervisor.listNodes().stream()
+                .filter(node -> node.region().equals(region))
+                .toList();
+    }
+
+    private void retireDisks(LocalStatus.Node node, String region) throws IOException, InterruptedException {
+        supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+        for (JsonNode disk :
+                commands.runUntilSuccess("disk", "list", "--region", region).required("disks")) {
             if (disk.required("node").asText().equals(node.name())
                     && !disk.required("state").asText().equals("retired")) {
                 String diskId = disk.required("disk_id").asText();
-                commands.runUntilSuccess("disk", "retire", node.name(), diskId, "--region", node.region());
+                commands.runUntilSuccess("disk", "retire", node.name(), diskId, "--region", region);
                 log.incrementCounter("disks_retired");
             }
         }

@@ -5,6 +5,7 @@ import io.domicile.cli.console.Polling;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalStatus;
 import io.domicile.client.DomicileClient;
+import io.domicile.server.TopologyHolder;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.testing.harness.RunLog.Check;
 import java.io.IOException;
@@ -12,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +28,16 @@ final class NodeSupervisor {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(60);
 
+    /** The label and the map. They have no second copy, so a node does not start if one is corrupt. */
+    private static final Set<String> IDENTITY_FILE_NAMES = Set.of("label", TopologyHolder.FILE_NAME);
+
     private final LocalCluster processes;
     private final DomicileClient adminClient;
     private final FileChecker fileChecker;
     private final Path backupDirectory;
     private final RunLog log;
     private final Map<String, Path> backupsByNode = new HashMap<>();
+    private final Set<Path> corruptedIdentityFiles = new HashSet<>();
     private @Nullable String corruptedNode;
     private @Nullable String deadNode;
 
@@ -108,7 +115,7 @@ final class NodeSupervisor {
         }
     }
 
-    /** Starts nodes. If one refuses its corrupted files, it gets a new disk, as the operator would give it. */
+    /** Starts nodes. If one refuses its corrupted label or map, it gets a new disk, as the operator would give it. */
     void startNodes(String target) throws IOException {
         List<String> names = processes.listNodeNames(target);
         if (deadNode != null && names.contains(deadNode)) {
@@ -125,7 +132,10 @@ final class NodeSupervisor {
             processes.restart(target);
         } catch (CommandException e) {
             String node = corruptedNode;
-            if (node == null || !String.valueOf(e.getMessage()).startsWith("node " + node + " exited")) {
+            String message = String.valueOf(e.getMessage());
+            if (node == null
+                    || !message.startsWith("node " + node + " exited")
+                    || corruptedIdentityFiles.stream().noneMatch(file -> message.contains(file.toString()))) {
                 throw e;
             }
             log.printEvent(node + " refused its corrupted files: " + e.getMessage());
@@ -141,12 +151,29 @@ final class NodeSupervisor {
         backupsByNode.remove(node);
         if (node.equals(corruptedNode)) {
             corruptedNode = null;
+            corruptedIdentityFiles.clear();
         }
     }
 
     void corruptNode(LocalStatus.Node node, RandomGenerator random) throws IOException {
         corruptedNode = node.name();
-        log.printEvent(node.name() + ": corrupted " + DataFiles.corruptRandomFile(node.dataDirectory(), random));
+        DataFiles.Corruption corruption = DataFiles.corruptRandomFile(node.dataDirectory(), random);
+        String relativePath = node.dataDirectory().relativize(corruption.file()).toString();
+        if (IDENTITY_FILE_NAMES.contains(relativePath)) {
+            corruptedIdentityFiles.add(corruption.file());
+        }
+        log.printEvent(node.name() + ": corrupted " + relativePath + " at offset " + corruption.offset());
+    }
+
+    /** Replaces the files of a node that is down with a complete copy. */
+    void replaceFilesWithCopy(LocalStatus.Node node) throws IOException {
+        Path copy = backupDirectory.resolve(node.jurisdiction());
+        DataFiles.replaceDirectory(node.dataDirectory(), copy);
+        DataFiles.replaceDirectory(copy, node.dataDirectory());
+    }
+
+    void discardBackups() {
+        backupsByNode.clear();
     }
 
     /** Copies the data directory of a running node, unless {@code keepsOlderBackup} and there is one. */
@@ -197,19 +224,14 @@ final class NodeSupervisor {
             if (node.pid() != null || !processes.listNodeNames(target).contains(node.name())) {
                 continue;
             }
-            String lastError = readLastError(node);
-            if (node.name().equals(corruptedNode) && lastError.contains("Corrupt")) {
-                log.incrementCounter("exits_after_corruption");
-            } else {
-                log.reportViolation(
-                        Check.PROCESS_EXIT,
-                        "%s exited; see the logs in %s. Last error: %s. Output: %s"
-                                .formatted(
-                                        node.name(),
-                                        node.directory(),
-                                        lastError,
-                                        Files.readString(node.directory().resolve("output.log"))));
-            }
+            log.reportViolation(
+                    Check.PROCESS_EXIT,
+                    "%s exited; see the logs in %s. Last error: %s. Output: %s"
+                            .formatted(
+                                    node.name(),
+                                    node.directory(),
+                                    readLastError(node),
+                                    Files.readString(node.directory().resolve("output.log"))));
             startNodes(node.name());
         }
     }

@@ -15,19 +15,20 @@ import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A local cluster that logs at the most verbose level, and whose topology addresses all belong to a proxy. */
 final class ProxiedCluster implements AutoCloseable {
-    private static final int REGION_COUNT = 9;
-    private static final int CORES_PER_REGION = Runtime.getRuntime().availableProcessors() / REGION_COUNT;
-
-    /** Divided among the first nodes of a region, because all nodes share one machine. */
-    private static final int SHARDS_PER_REGION = Math.clamp(CORES_PER_REGION, 1, 2);
+    /** The minimum with which the shards of a node share a log. */
+    private static final int SHARDS_PER_NODE = 2;
 
     /** Short enough that ordinary faults sometimes start a replacement too. */
     private static final int DEAD_NODE_DELAY_SECONDS = 8;
+
+    /** Relative to a node's directory. */
+    private static final Path LOG_FILE = Path.of("server.log");
 
     private final LocalCluster processes;
     private final TrafficChecker trafficChecker;
@@ -44,18 +45,11 @@ final class ProxiedCluster implements AutoCloseable {
             throws IOException {
         ProxiedCluster cluster = new ProxiedCluster(
                 LocalCluster.create(
-                        root,
-                        LocalOptions.createOnFreePorts(nodesPerRegion, true),
-                        Math.ceilDiv(SHARDS_PER_REGION, nodesPerRegion),
-                        progress),
+                        root, LocalOptions.createOnFreePorts(nodesPerRegion, true), SHARDS_PER_NODE, progress),
                 checker);
         ClusterDirectory directory = cluster.processes.getDirectory();
         for (Topology.Location location : directory.topology().listRegions()) {
-            for (Role role : List.of(Role.APP, Role.ADMIN)) {
-                CredentialFiles files =
-                        directory.getCredentialFiles(location.getRegion().name(), role);
-                cluster.proxy.addCredentials(Credentials.load(files.ca(), files.cert(), files.key()));
-            }
+            cluster.addUserCredentials(directory, location.getRegion().name());
         }
         List<Topology.Node> nodes = directory.topology().listNodes();
         for (Topology.Node node : nodes) {
@@ -85,13 +79,33 @@ final class ProxiedCluster implements AutoCloseable {
         int port = reservePorts();
         NodeAddress address = new NodeAddress(
                 region + "-" + siblings.size(), siblings.getFirst().host(), port, port + 1, port + 2);
-        Topology.Node node =
-                new NodeInstaller(directory, sibling.memoryMib(), Path.of("server.log")).addNode(region, _ -> address);
+        Topology.Node node = new NodeInstaller(directory, sibling.memoryMib(), LOG_FILE).addNode(region, _ -> address);
         routeNode(directory.getConfigFile(node), node);
         return processes.getStatus().nodes().stream()
                 .filter(each -> each.name().equals(node.name()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Runs {@code region replace}, and routes the nodes and users of {@code newRegion}. It starts no node. */
+    void installRegion(String oldRegion, String newRegion, int nodeCount) throws IOException, InterruptedException {
+        ClusterDirectory oldDirectory = processes.getDirectory();
+        Topology.Node oldNode =
+                oldDirectory.locateRegion(oldRegion).getRegion().nodes().getFirst();
+        int memoryMib = NodeConfig.read(oldDirectory.getConfigFile(oldNode)).memoryMib();
+        List<String> arguments =
+                new ArrayList<>(List.of("region", "replace", oldRegion, newRegion, "--memory-mib=" + memoryMib));
+        for (int index = 0; index < nodeCount; index++) {
+            arguments.add("--node=%s-%d=%s:%d".formatted(newRegion, index, oldNode.host(), reservePorts()));
+        }
+        new CommandRunner(oldDirectory.root()).runUntilSuccess(arguments.toArray(String[]::new));
+        ClusterDirectory directory = processes.getDirectory();
+        addUserCredentials(directory, newRegion);
+        for (Topology.Node node : directory.locateRegion(newRegion).getRegion().nodes()) {
+            if (node.state() != Topology.NodeState.REMOVED) {
+                routeNode(directory.getConfigFile(node), node);
+            }
+        }
     }
 
     /** Sends SIGSTOP, runs {@code task}, and sends SIGCONT. */
@@ -121,6 +135,13 @@ final class ProxiedCluster implements AutoCloseable {
         proxy.close();
     }
 
+    private void addUserCredentials(ClusterDirectory directory, String region) throws IOException {
+        for (Role role : List.of(Role.APP, Role.ADMIN)) {
+            CredentialFiles files = directory.getCredentialFiles(region, role);
+            proxy.addCredentials(Credentials.load(files.ca(), files.cert(), files.key()));
+        }
+    }
+
     /** Moves the node to ports of its own, and binds its topology ports in the proxy. */
     private void routeNode(Path configFile, Topology.Node node) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
@@ -146,7 +167,7 @@ final class ProxiedCluster implements AutoCloseable {
                 config.topologyFile(),
                 config.clusterSecretFile(),
                 config.dataDirectory(),
-                config.logFile(),
+                LOG_FILE,
                 NodeConfig.LOG_LEVELS.getLast(),
                 config.caFile(),
                 config.certFile(),

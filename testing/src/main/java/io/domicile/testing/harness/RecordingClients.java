@@ -12,11 +12,13 @@ import io.domicile.testing.history.Call;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLException;
 import org.slf4j.LoggerFactory;
@@ -25,25 +27,63 @@ import org.slf4j.LoggerFactory;
 final class RecordingClients implements AutoCloseable {
     private static final int HTTP_PERCENT = 10;
 
+    /** The clients of one region. Each recorded call holds the read lock, and the write lock is never released. */
+    private record RegionClients(
+            String name, DomicileClient app, DomicileClient admin, HttpCaller http, ReadWriteLock lock) {
+        void closeClients() {
+            http.close();
+            app.close();
+            admin.close();
+        }
+    }
+
+    /** The initial topology. */
     private final Topology topology;
+
+    private final boolean replacesRegions;
     private final RunLog log;
-    private final Map<String, HttpCaller> httpCallers = new HashMap<>();
     private final EventLoopGroup loop = EventLoops.createGroup("harness-client", 1);
-    private final Map<String, DomicileClient> appClients = new HashMap<>();
-    private final Map<String, DomicileClient> adminClients = new HashMap<>();
+    private final Map<String, RegionClients> clientsByInitialRegion = new ConcurrentHashMap<>();
     private final List<Call> history = new ArrayList<>();
 
-    RecordingClients(ClusterDirectory directory, RunLog log) throws SSLException {
+    RecordingClients(ClusterDirectory directory, boolean replacesRegions, RunLog log) throws SSLException {
+        this.replacesRegions = replacesRegions;
         this.log = log;
         // Every fault makes each client warn about its connections, which would bury the run's own output.
         ((Logger) LoggerFactory.getLogger(DomicileClient.class.getPackageName())).setLevel(Level.ERROR);
         topology = directory.topology();
         for (Topology.Location location : topology.listRegions()) {
-            String region = location.getRegion().name();
-            appClients.put(region, openClient(directory, region, Role.APP));
-            adminClients.put(region, openClient(directory, region, Role.ADMIN));
-            httpCallers.put(region, new HttpCaller(directory.getCredentialFiles(region, Role.APP)));
+            openRegion(directory, location.getRegion().name());
         }
+    }
+
+    /** Opens the clients of {@code region}, which succeed those of the region that it has replaced. */
+    void openRegion(ClusterDirectory directory, String region) throws SSLException {
+        Topology.Location location = directory.locateRegion(region);
+        clientsByInitialRegion.put(
+                listInitialRegions(location.jurisdiction().name()).get(location.regionIndex()),
+                new RegionClients(
+                        region,
+                        openClient(directory, region, Role.APP),
+                        openClient(directory, region, Role.ADMIN),
+                        new HttpCaller(directory.getCredentialFiles(region, Role.APP)),
+                        new ReentrantReadWriteLock(true)));
+    }
+
+    /** Waits for the calls from a replaceable {@code region}, and closes its clients. Later calls use other regions. */
+    void closeRegion(String region) {
+        for (RegionClients clients : clientsByInitialRegion.values()) {
+            if (clients.name().equals(region)) {
+                clients.lock().writeLock().lock();
+                clients.closeClients();
+            }
+        }
+    }
+
+    /** Returns the one region of {@code jurisdiction} that may be replaced. Its index differs between jurisdictions. */
+    String getReplaceableRegion(String jurisdiction) {
+        return getClients(listInitialRegions(jurisdiction).get(getReplaceableIndex(jurisdiction)))
+                .name();
     }
 
     List<String> listJurisdictions() {
@@ -56,29 +96,45 @@ final class RecordingClients implements AutoCloseable {
         return listJurisdictions().get(random.nextInt(topology.jurisdictions().size()));
     }
 
+    /** Returns a random region that is never replaced, so its name and its certificates stay valid. */
     String chooseRegion(String jurisdiction, RandomGenerator random) {
-        return topology.findJurisdiction(jurisdiction)
-                .orElseThrow()
-                .regions()
-                .get(random.nextInt(Topology.REGION_COUNT))
-                .name();
+        List<String> regions = new ArrayList<>(listInitialRegions(jurisdiction));
+        if (replacesRegions) {
+            regions.remove(getReplaceableIndex(jurisdiction));
+        }
+        return regions.get(random.nextInt(regions.size()));
     }
 
-    /** Returns the admin client of a random region. Its calls are not recorded. */
+    /** Returns the admin client of a region from {@link #chooseRegion}. Its calls are not recorded. */
     DomicileClient chooseAdminClient(String jurisdiction, RandomGenerator random) {
-        return Objects.requireNonNull(adminClients.get(chooseRegion(jurisdiction, random)));
+        return getClients(chooseRegion(jurisdiction, random)).admin();
     }
 
     /** Calls from a random region of {@code jurisdiction}, whose name becomes the call's client. */
-    Response executeRequest(String jurisdiction, TestCustomer customer, Request request, RandomGenerator random) {
-        String region = chooseRegion(jurisdiction, random);
-        DomicileClient client =
-                Objects.requireNonNull((request.hasStartMove() ? adminClients : appClients).get(region));
+    Response executeRequest(String jurisdiction, TestCustomer customer, Request request, RandomGenerator random)
+            throws InterruptedException {
+        while (true) {
+            RegionClients clients =
+                    getClients(listInitialRegions(jurisdiction).get(random.nextInt(Topology.REGION_COUNT)));
+            // Only the variant with a timeout yields to a waiting writer.
+            if (clients.lock().readLock().tryLock(0, TimeUnit.SECONDS)) {
+                try {
+                    return recordCall(clients, customer, request, random);
+                } finally {
+                    clients.lock().readLock().unlock();
+                }
+            }
+        }
+    }
+
+    private Response recordCall(RegionClients clients, TestCustomer customer, Request request, RandomGenerator random) {
+        String region = clients.name();
+        DomicileClient client = request.hasStartMove() ? clients.admin() : clients.app();
         String customerId = customer.getId().intern();
         boolean usesHttp = HttpCaller.supportsRequest(request) && random.nextInt(100) < HTTP_PERCENT;
         long invokeNanos = System.nanoTime();
         Response response = usesHttp
-                ? Objects.requireNonNull(httpCallers.get(region))
+                ? clients.http()
                         .executeRequest(chooseHttpUrl(client.getTopology(), region, random), customerId, request)
                 : ClientAdapter.executeRequest(client, customerId, request);
         long completeNanos = System.nanoTime();
@@ -99,10 +155,22 @@ final class RecordingClients implements AutoCloseable {
 
     @Override
     public void close() {
-        httpCallers.values().forEach(HttpCaller::close);
-        appClients.values().forEach(DomicileClient::close);
-        adminClients.values().forEach(DomicileClient::close);
+        clientsByInitialRegion.values().forEach(RegionClients::closeClients);
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private int getReplaceableIndex(String jurisdiction) {
+        return listJurisdictions().indexOf(jurisdiction);
+    }
+
+    private List<String> listInitialRegions(String jurisdiction) {
+        return topology.findJurisdiction(jurisdiction).orElseThrow().regions().stream()
+                .map(Topology.Region::name)
+                .toList();
+    }
+
+    private RegionClients getClients(String initialRegion) {
+        return Objects.requireNonNull(clientsByInitialRegion.get(initialRegion));
     }
 
     private static String chooseHttpUrl(Topology current, String region, RandomGenerator random) {

@@ -28,6 +28,8 @@ final class RunLog {
         /** {@code audit} sees stored customers, and has no finding. */
         AUDIT,
         RECEIPT,
+        /** Copied disks in two regions need {@code region recover}, which reports no loss if they are complete. */
+        RECOVERY,
         /** The transfer example neither loses nor doubles money. */
         TRANSFER,
         /** A move's attempt number rises, and its decision never changes. */
@@ -38,7 +40,7 @@ final class RunLog {
         WRITE_WITHOUT_QUORUM,
         /** Replicas recover and moves finish once the faults are healed. */
         LIVENESS,
-        /** No node exits unless a fault stops it or has corrupted its files. */
+        /** No node exits unless a fault stops it. */
         PROCESS_EXIT,
         /** Valid requests get no error that implies bad input, and the harness throws nothing. */
         UNEXPECTED_ERROR
