@@ -17,6 +17,9 @@ class PeerDiskRecordTest {
 
     @Test
     void diskOfEarlierRecordIsStale() {
+        assertThat(replayRecords(Lineage.getDefaultInstance(), 1, 2, 1)
+                        .isStale(NEW_SESSION, REPLY, List.of(), List.of(1L)))
+                .isTrue();
         assertThat(replayRecords(1, 2, 1).isStale(NEW_SESSION, REPLY, List.of(), List.of(1L)))
                 .isTrue();
     }

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  * compact ID...               drops the applied entries from the log
  * apply-backlog ID...         commits one slice of the backlog
  * set-backlog-rate ID FACTOR  makes a follower ask for its backlog at this multiple of the normal rate
+ * set-slow-sync ID MILLIS     makes ID expect that slow syncs delay each reply by MILLIS
  * make-busy ID...             makes a leader pace the backlog of a lagging follower
  * finish-merge ID...          completes the merge that ID has requested
  * cut ID ID...                cuts the links from the first ID to the others; heal restores all links
@@ -97,6 +98,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
 
             case "set-backlog-rate" -> getReplica(numbers.get(0)).setBacklogRateFactor(numbers.get(1));
+            case "set-slow-sync" -> getReplica(numbers.get(0)).setSlowSyncMillis(numbers.get(1));
             case "heal" -> network.restoreLinks();
             case "start" -> numbers.forEach(id -> startReplica(id, false));
             case "start-untrusted" -> numbers.forEach(id -> startReplica(id, true));

@@ -45,6 +45,7 @@ final class TestReplica
     private boolean shuttingDown;
     private boolean recoveryCommanded;
     private boolean diskFull;
+    private long slowSyncMillis;
     private boolean busy;
     private int backlogRateFactor = 1;
     private boolean flushRequested;
@@ -127,6 +128,10 @@ final class TestReplica
 
     void commandRecovery() {
         recoveryCommanded = true;
+    }
+
+    void setSlowSyncMillis(long millis) {
+        slowSyncMillis = millis;
     }
 
     void setDiskFull(boolean full) {
@@ -293,7 +298,7 @@ final class TestReplica
 
     @Override
     public long getSlowSyncMillis(Replica replica) {
-        return 0;
+        return slowSyncMillis;
     }
 
     @Override

@@ -209,9 +209,10 @@ class CustomerResolverTest {
                 .containsExactly(tuple(attempt, MoveState.MOVE_STATE_ERASING, "eu"));
     }
 
-    @Test
-    void provenErasureAbortsPreparedCopyThatFollowsRestoredErasure() {
-        Placement placement = resolvePlacement("", true, createPreparedCopy("eu", 1));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void provenErasureAbortsPreparedCopyThatFollowsRestoredErasure(int attempt) {
+        Placement placement = resolvePlacement("", true, createPreparedCopy("eu", attempt));
 
         assertThat(placement.getErased()).isTrue();
         assertThat(placement.getMovesList())

@@ -143,8 +143,9 @@ class AdmissionTest {
                     Long.MAX_VALUE);
             script.runForMillis(20);
 
+            // A heap of 128 MiB allows 4 MiB of pending results, which the 42nd one exceeds.
             assertThat(responses)
-                    .hasSize(200 - (int) Math.ceilDiv(settings.getDeferredResponseBytes(), VALUE_BYTES))
+                    .hasSize(200 - 42)
                     .allMatch(response -> response.getFailure().getCode() == FailureCode.FAILURE_CODE_OVERLOADED);
             assertThat(small).isEmpty();
             script.healLinks();
