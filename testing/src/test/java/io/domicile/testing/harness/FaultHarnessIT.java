@@ -52,7 +52,10 @@ class FaultHarnessIT {
         try (ProxiedCluster cluster =
                 ProxiedCluster.create(directory, 1, new TrafficChecker(allowedSets, log), log::printEvent)) {
             LocalCluster processes = cluster.getProcesses();
-            processes.restart("eu");
+            // The first start of eu needs the answers of its witnesses abroad.
+            processes.start();
+            processes.kill("us");
+            processes.kill("br");
             try (DomicileClient client = processes.openClient("eu-1", Role.ADMIN)) {
                 FileChecker fileChecker = new FileChecker(allowedSets, log);
                 processes.getStatus().nodes().forEach(fileChecker::addNode);
