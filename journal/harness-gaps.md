@@ -44,3 +44,4 @@ Two mistakes of the new code ended a run each: the new region still lists the re
 | `--nodes-per-region 2 --membership` on 6 shared cores, seed 2 | No result: it was ended after 330 s, before any load, when only `eu` had started. Handshakes timed out. One thread of the harness, by its CPU time the proxy's, had run for 66 s and waited 223 s for a core. |
 | The same with only the two new changes, on 9 cores, seed 1 | No result: it started in 56 s, and was ended after about 100 s to free the cores. |
 | `PowerCutTest` on 4 busy cores | Passed in 37 s; its first version in 80 s |
+| `FaultHarnessIT` on 6 shared cores, once | The run with faults passed. The self-test failed: it started only `eu`, whose first start needs its witnesses abroad. It now starts all nodes and kills the others, and passed with the same assertions. |
