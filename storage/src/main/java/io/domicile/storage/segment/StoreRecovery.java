@@ -143,7 +143,9 @@ final class StoreRecovery {
                 log.removeSegment(segment);
             }
         }
-        log.commit();
+        if (!log.lacksManifestCopy()) {
+            log.commit();
+        }
         for (int slot : unlistedSlots) {
             files.clearRange(slot, 0, files.openFile(slot, null).getSizeBytes());
             files.releaseFile(slot);

@@ -47,8 +47,12 @@ final class LogRecovery {
         // This also syncs whatever a killed process wrote last.
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
             if (!files.allocateSegment(offset)) {
-                throw new UncheckedIOException(
-                        new IOException("No space is left to replace the missing log segment at offset " + offset));
+                if (segmentOffsets.contains(offset)) {
+                    throw new UncheckedIOException(
+                            new IOException("No space is left to extend the short log segment at offset " + offset));
+                }
+                manifest = truncateAtMissingSegment(manifest, offset);
+                break;
             }
             if (!segmentOffsets.contains(offset)) {
                 // The manifest lists the recreated segment already, so commits use it without another directory sync.
@@ -71,6 +75,14 @@ final class LogRecovery {
             manifestFiles.writeManifest(manifest);
         }
         return new Result(manifest, nextOffset, reader.getChainChecksum());
+    }
+
+    /** Ends the log at {@code missingOffset}. A replay could not pass that offset anyway. */
+    private Manifest truncateAtMissingSegment(Manifest manifest, long missingOffset) {
+        Manifest truncated = manifest.withDamage(missingOffset).withEndOffset(missingOffset);
+        manifestFiles.writeManifest(truncated);
+        files.listSegments().stream().filter(offset -> offset > missingOffset).forEach(files::removeStaleSegment);
+        return truncated;
     }
 
     private Tail scanTail(SectorReader reader, long tailOffset) {

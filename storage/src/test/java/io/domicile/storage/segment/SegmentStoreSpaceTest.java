@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.storage.segment.file.ManifestFiles;
 import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disk use, merging, large customers and the full disk. */
 class SegmentStoreSpaceTest {
@@ -187,6 +190,32 @@ class SegmentStoreSpaceTest {
         assertThat(store.hasCapacity()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest-a", "manifest-b"})
+    void opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater(String missingName) {
+        applyMutations(CUSTOMER, createRecords(0, 10));
+        checkpointAndFinishWork();
+        reopenOnFullDiskWithoutFile(missingName);
+
+        assertThat(store.isDamaged()).isFalse();
+        assertThat(store.hasCapacity()).isFalse();
+        assertThat(readRecords(store, CUSTOMER)).isEqualTo(createRecords(0, 10));
+        applyMutations(CUSTOMER, createRecords(10, 11));
+        AtomicBoolean committed = new AtomicBoolean();
+        store.checkpoint(() -> committed.set(true));
+        simulation.scheduler.runUntilIdle();
+        assertThat(committed).as("committed to a single copy").isFalse();
+
+        disk.setCapacityBytes(20 * SEGMENT_BYTES);
+        store.hasCapacity();
+        simulation.scheduler.runUntilIdle();
+
+        assertThat(committed).isTrue();
+        assertThat(store.hasCapacity()).isTrue();
+        reopenOnFullDiskWithoutFile(ManifestFiles.NAMES.get(1 - ManifestFiles.NAMES.indexOf(missingName)));
+        assertThat(readRecords(store, CUSTOMER)).isEqualTo(createRecords(0, 11));
+    }
+
     @Test
     void overwrittenChangesCountAsDirtyButNeedNoDiskSpace() {
         disk.setCapacityBytes(20 * SEGMENT_BYTES);
@@ -213,6 +242,13 @@ class SegmentStoreSpaceTest {
 
     private void applyMutations(Digest digest, List<StoredRecord> mutations) {
         store.apply(digest, createHeader(++sequence, 0), false, mutations);
+    }
+
+    private void reopenOnFullDiskWithoutFile(String name) {
+        simulation.openDirectory().deleteFile(name);
+        simulation.openDirectory().syncDirectory();
+        disk.setCapacityBytes(0);
+        store = simulation.reopenAfterCrash();
     }
 
     private void checkpointAndFinishWork() {

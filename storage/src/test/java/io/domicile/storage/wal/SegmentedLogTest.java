@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentedLogTest {
     private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 1024, 1024, 4096);
@@ -300,6 +301,43 @@ class SegmentedLogTest {
     }
 
     @Test
+    void opensOnFullDiskWithMissingSegment() {
+        commitRecords(12);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        List<String> segmentNames = openDirectory().listFiles().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .toList();
+        assertThat(segmentNames).hasSizeGreaterThan(2);
+        for (String name : segmentNames) {
+            restoreWithoutFile(snapshot, name);
+            List<ByteString> expected = new ArrayList<>(reopenLog());
+            restoreWithoutFile(snapshot, name);
+            device.setCapacityBytes(0);
+
+            assertThat(reopenLog()).as(name).isEqualTo(expected);
+
+            expected.add(createRecord(100));
+            log.append(Slice.copyOf(expected.getLast()));
+            device.setCapacityBytes(1 << 20);
+            for (int tick = 0; tick < 100; tick++) {
+                flushUntilIdle();
+            }
+            assertThat(reopenLog()).as(name).isEqualTo(expected);
+            assertThat(log.isDamaged()).as(name).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "An open writes both copies of the manifest", withExceptions = UncheckedIOException.class)
+    void opensOnFullDiskWithOneManifestCopy() {
+        List<ByteString> records = commitRecords(12);
+        restoreWithoutFile(device.takeSnapshot(), "manifest-1");
+        device.setCapacityBytes(0);
+
+        assertThat(reopenLog()).isEqualTo(records);
+    }
+
+    @Test
     void recordInRecreatedSegmentSurvivesPowerLossAndIsErased() {
         // Extends the log in advance, since an extension after the repair would sync the directory.
         commitRecords(4);
@@ -516,6 +554,12 @@ class SegmentedLogTest {
             flushUntilIdle();
         }
         return records;
+    }
+
+    private void restoreWithoutFile(SimulatedDisk.Snapshot snapshot, String name) {
+        device.restoreSnapshot(snapshot);
+        openDirectory().deleteFile(name);
+        openDirectory().syncDirectory();
     }
 
     private void truncateAll() {

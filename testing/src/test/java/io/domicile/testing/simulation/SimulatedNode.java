@@ -182,12 +182,6 @@ final class SimulatedNode implements DiskListener {
             replaceDevice(true);
             environment.events.scheduleMillis(random.nextInt(MAX_SUPERVISOR_DELAY_MILLIS), this::release);
             return;
-        } else if (error instanceof UncheckedIOException
-                && error.getMessage().contains("No space")
-                && shards.size() < device.topology.shardCount()
-                && !device.incompleteStores.isEmpty()) {
-            // A start needs free space for the files that a fault has removed or shortened.
-            environment.addCount("starts_without_space", 1);
         } else if (error instanceof UncheckedIOException && device.syncFailurePending) {
             device.syncFailurePending = device.disk.hasPendingSyncFailure();
             device.hasFailedSync = true;

@@ -1,11 +1,10 @@
 package io.domicile.storage.segment.file;
 
+import com.google.protobuf.ByteString;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.RedundantFiles;
 import io.domicile.storage.segment.format.Manifest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,9 +22,17 @@ public final class ManifestFiles {
 
     private static final int GROWTH_FACTOR = 2;
 
+    /** An open that forgets the purges keeps the commit number. */
+    private static final Comparator<Manifest> WRITE_ORDER = Comparator.comparingLong(Manifest::commitNumber)
+            .thenComparing(Manifest::purgedSegmentId, Comparator.reverseOrder());
+
+    private record Repair(ByteString bytes, List<String> orderedNames) {}
+
     private final Disk disk;
     /** The size of both files; 0 until they hold a valid manifest. */
     private int capacityBytes;
+
+    private @Nullable Repair pendingRepair;
 
     public ManifestFiles(Disk disk) {
         this.disk = disk;
@@ -37,36 +44,54 @@ public final class ManifestFiles {
     }
 
     /**
-     * Returns the newest valid manifest, after making it durable in both copies.
+     * Returns the newest valid manifest, after making it durable in both copies. Without space for that, {@link
+     * #lacksCopy} holds.
      *
      * @param forgetsPurges sets its {@link Manifest#purgedSegmentId} to 0
      */
     public @Nullable Manifest recoverManifest(List<String> fileNames, boolean forgetsPurges) {
         Map<String, Manifest> copies = readValidCopies(fileNames);
-        Manifest newest = null;
-        String newestName = null;
-        for (String name : NAMES) {
-            Manifest manifest = copies.get(name);
-            if (manifest != null && (newest == null || manifest.commitNumber() > newest.commitNumber())) {
-                newest = manifest;
-                newestName = name;
-            }
-        }
-        if (newest == null) {
+        String newestName = NAMES.stream()
+                .filter(copies::containsKey)
+                .max(Comparator.comparing(name -> Objects.requireNonNull(copies.get(name)), WRITE_ORDER))
+                .orElse(null);
+        if (newestName == null) {
             return null;
         }
-        if (forgetsPurges) {
+        String otherName = NAMES.get(1 - NAMES.indexOf(newestName));
+        Manifest newest = Objects.requireNonNull(copies.get(newestName));
+        Manifest other = copies.get(otherName);
+        // A single copy is never overwritten, so an earlier open may have been unable to record forgetsPurges.
+        if (forgetsPurges || other == null) {
             newest = new Manifest(newest.commitNumber(), newest.nextSegmentId(), 0, newest.segments());
         }
-        byte[] bytes = newest.encode();
-        if (!allocateCopies(bytes.length)) {
-            throw new UncheckedIOException(new IOException("No space left to restore a copy of the manifest"));
+        // The newest copy is written too: a torn write may have left rows of a longer manifest after it.
+        pendingRepair = new Repair(ByteString.copyFrom(newest.encode()), List.of(otherName, newestName));
+        if (!repairCopies()) {
+            disk.syncDirectory();
+            if (other != null && other.commitNumber() < newest.commitNumber()) {
+                // The next open must find a single copy.
+                writeCopy(otherName, new byte[0]);
+            }
         }
-        capacityBytes = bytes.length;
-        writeCopy(NAMES.get(1 - NAMES.indexOf(newestName)), bytes);
-        // A torn write may have left rows of a longer manifest after this one.
-        writeCopy(Objects.requireNonNull(newestName), bytes);
         return newest;
+    }
+
+    /** Returns whether a copy is missing or too short. A torn commit would then lose the only one. */
+    boolean lacksCopy() {
+        return pendingRepair != null;
+    }
+
+    /** Writes the recovered manifest to both copies, while {@link #lacksCopy} holds. Returns false if the disk is full. */
+    boolean repairCopies() {
+        Repair repair = Objects.requireNonNull(pendingRepair);
+        if (!allocateCopies(repair.bytes.size())) {
+            return false;
+        }
+        capacityBytes = repair.bytes.size();
+        repair.orderedNames.forEach(name -> writeCopy(name, repair.bytes.toByteArray()));
+        pendingRepair = null;
+        return true;
     }
 
     /**

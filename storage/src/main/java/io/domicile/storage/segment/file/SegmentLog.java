@@ -170,8 +170,20 @@ public final class SegmentLog {
         changed = true;
     }
 
-    /** Writes the buffered appends. Returns false if some remain because the disk is full. */
+    /** Returns whether the open had no space for a copy of the manifest. No commit may precede {@link #writeBatches}. */
+    public boolean lacksManifestCopy() {
+        return manifestFiles.lacksCopy();
+    }
+
+    /** Writes a missing copy of the manifest, and the buffered appends. Returns false if the disk is too full. */
     public boolean writeBatches() {
+        if (lacksManifestCopy()) {
+            if (!manifestFiles.repairCopies()) {
+                return false;
+            }
+            // The open has skipped its commit.
+            commit();
+        }
         for (AppendBatch batch = batches.peekFirst(); batch != null; batch = batches.peekFirst()) {
             if (!manifestFiles.reserveSpace(segments.size()) || !files.allocateFile(batch.segment)) {
                 return false;
@@ -197,7 +209,8 @@ public final class SegmentLog {
 
     /** Returns the free space with which {@link #writeBatches} makes progress after it has returned false. */
     public long getRequiredSpaceBytes() {
-        return batches.getFirst().segment.sizeBytes + ManifestFiles.computeReservedBytes(segments.size());
+        return (batches.isEmpty() ? 0 : batches.getFirst().segment.sizeBytes)
+                + ManifestFiles.computeReservedBytes(segments.size());
     }
 
     /** Makes all appends of earlier steps durable. It needs no free space. */

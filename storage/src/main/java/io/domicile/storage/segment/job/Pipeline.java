@@ -51,6 +51,10 @@ public final class Pipeline implements AutoCloseable {
         this.stepBytes = storage.settings().stepBytes();
         this.pacedStepBytes = Math.ceilDiv(stepBytes, STEP_DIVISOR);
         this.jobs = jobs;
+        if (log.lacksManifestCopy()) {
+            busy = true;
+            stalledPublication = () -> {};
+        }
     }
 
     /** Starts a step if none is in progress and some job has one that the scheduler allows. */

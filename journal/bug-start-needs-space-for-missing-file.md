@@ -1,0 +1,20 @@
+# A start on a full disk stopped if a file was missing
+
+**Found by** the simulator: seed 55 at commit `f3a5e2b7`, with a file-by-file copy on a full disk.
+
+**Symptom.** The node stopped with "No space left to restore a copy of the manifest", although it must restart without any free space.
+The first response let the simulated supervisor restart such a node, which fixed nothing. That exemption is removed.
+
+**Cause.** An open recreated every missing file before it went on: a copy of the store's manifest, a segment of the log, or a copy of the log's manifest.
+
+**Fix.** The store opens from one copy and serves reads. Its jobs wait as on any full disk, until there is space for the second copy. Commits to a
+single copy were rejected, because one torn write would lose the store. For the same reason the open cannot record that a copied disk must repeat its purges,
+so every open that finds only one valid copy repeats them. The log, which is marked as damaged, ends at the missing segment. A replay never passed it.
+
+**Open.** The log still needs space for a missing copy of its manifest, and for the rest of a short segment. Its open may have to record damage, which
+is unsafe in a single copy, and dropping a short segment would lose the records in it.
+
+**Tests.** `SegmentStoreSpaceTest.opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater` and `SegmentedLogTest.opensOnFullDiskWithMissingSegment`.
+`SegmentedLogTest.opensOnFullDiskWithOneManifestCopy` is expected to fail.
+
+**Cost.** After a torn or corrupt copy of the store's manifest, the first purge repeats all earlier erasures.
