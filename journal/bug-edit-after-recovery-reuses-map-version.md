@@ -12,8 +12,7 @@ took the incarnation from the start of its round, which can precede the recovery
 for an empty catalog too. The balancer uses that, and an edit waits until the stored map is in the range. Letting the edit raise
 the version itself was rejected: its base map can be older than the one that the recovery has installed on the nodes.
 
-**Not covered.** A conditional write of the map that was prepared before the loss can still commit after the recovery, if the
-whole recovery fits into that request's deadline.
+A write that was prepared before the loss needed [another fix](bug-map-write-spans-recovery.md).
 
 **Test.** `RecoveryAfterNodeChangeTest.editThatWaitsForRecoveryUsesNumbersOfNewIncarnation`. The simulated operator no longer waits.
 

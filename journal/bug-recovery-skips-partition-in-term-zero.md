@@ -8,9 +8,8 @@
 **Cause.** `PartitionSurvey` took every trusted replica in term 0 for a new cluster whose peers are about to bootstrap.
 
 **Fix.** It no longer does so if the holder sets show that the nodes of two regions run on other disks than before.
-
-**Not covered.** Two disks that keep their ids and are restored to before the bootstrap still look like those of a new cluster.
+That alone missed two disks that keep their ids and are restored to before the bootstrap, so a shard now also reports whether its disk has ever started untrusted.
 
 **Test.** `RecoveryBeforeFirstTermTest`.
 
-**Cost.** None.
+**Cost.** The status of a shard has one more field.

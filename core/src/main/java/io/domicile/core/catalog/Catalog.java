@@ -9,6 +9,7 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.NodeReport;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +66,23 @@ public final class Catalog {
 
     public Catalog(CatalogStore store) {
         this.store = store;
+    }
+
+    /**
+     * Returns whether a put at {@code catalogVersion} stores a map version of an earlier incarnation. A recovery keeps the
+     * versions of records, so the condition of a write that was prepared before it can still hold.
+     */
+    public static boolean isOutdatedMapWrite(Slice key, Slice value, long catalogVersion) {
+        if (!key.hasSameBytes(new Slice().wrap(VERSION_KEY.getBytes(StandardCharsets.US_ASCII)))) {
+            return false;
+        }
+        try {
+            return Long.parseLong(new String(
+                            value.getArray(), value.getOffset(), value.getLength(), StandardCharsets.US_ASCII))
+                    < computeMinMapVersion(catalogVersion);
+        } catch (NumberFormatException e) {
+            return true;
+        }
     }
 
     /** Returns {@code known} with the stored map, if that is newer. */
@@ -180,8 +199,11 @@ public final class Catalog {
     private static Revision parseRevision(OperationResult result, long catalogVersion) {
         long mapVersion =
                 result.getVersion() == 0 ? 0 : Long.parseLong(result.getValue().toStringUtf8());
-        return new Revision(
-                mapVersion, result.getVersion(), MapRanges.getFirstVersion(Floors.getIncarnation(catalogVersion)));
+        return new Revision(mapVersion, result.getVersion(), computeMinMapVersion(catalogVersion));
+    }
+
+    private static long computeMinMapVersion(long catalogVersion) {
+        return MapRanges.getFirstVersion(Floors.getIncarnation(catalogVersion));
     }
 
     private static NodeReport parseReport(StoredRecord stored) {

@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.Trust;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,6 +164,11 @@ public final class RaftGroup implements EntryReader {
     /** Returns an unmodifiable view of the committed holder set. */
     public List<Holder> getHolders() {
         return state.getHolders();
+    }
+
+    /** Returns the committed holders, and those of later entries, which may have committed before a restart. */
+    public Stream<Holder> streamLoggedHolders() {
+        return Stream.concat(getHolders().stream(), log.streamUncommittedHolders());
     }
 
     /** Sets the action that runs whenever a result of {@link #findHolder} may change. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}. Committed ones are never replaced. */
 final class RaftLog implements EntryReader {
@@ -54,6 +55,10 @@ final class RaftLog implements EntryReader {
         while (!uncommittedHolders.isEmpty() && uncommittedHolders.firstKey() <= index) {
             uncommittedHolders.pollFirstEntry().getValue().forEach(holders::merge);
         }
+    }
+
+    Stream<Holder> streamUncommittedHolders() {
+        return uncommittedHolders.values().stream().flatMap(List::stream);
     }
 
     /** Returns the holders of the base and of the committed entries. */

@@ -95,26 +95,24 @@ final class PartitionSurvey {
                         && !mayElectLeader(home));
     }
 
-    /** Only the first disks of a new cluster can complete its bootstrap. */
+    /** Only the first disks of a new cluster can complete its bootstrap, and only if they were never restored. */
     private boolean hasQuorumOfReplacedDisks() {
         List<Holder> holders = copies.stream()
                 .flatMap(copy -> copy.report.status().getHoldersList().stream())
                 .toList();
         return spansQuorum(copies.stream()
                 .map(Copy::report)
-                .filter(report -> holders.stream()
-                        .anyMatch(holder -> holder.getNodeId() == report.nodeId()
-                                && holder.getDiskId() != report.status().getDiskId()))
+                .filter(report -> report.status().getRecovery().getStartedUntrusted()
+                        || holders.stream()
+                                .anyMatch(holder -> holder.getNodeId() == report.nodeId()
+                                        && holder.getDiskId() != report.status().getDiskId()))
                 .map(Report::region));
     }
 
     /** Returns whether a run must restart this partition, even if only another one makes the run necessary. */
     boolean needsPlan() {
         return needsRecovery()
-                || IntStream.range(0, Topology.REGION_COUNT)
-                        .boxed()
-                        .flatMap(home -> streamGroups(home).max(LOG_ORDER).stream())
-                        .map(GroupStatus::getMembership)
+                || streamNewestMemberships()
                         .anyMatch(membership -> membership.getReconciling()
                                 || Quorums.listVoters(membership).stream()
                                         .anyMatch(voter -> voter.getReplicaId()
@@ -156,6 +154,7 @@ final class PartitionSurvey {
                 .flatMap(copy -> copy.report.status().getRecovery().getPlansList().stream())
                 .filter(earlier -> earlier.getPartition() == partition)
                 .forEach(earlier -> holders.addAll(earlier.getHoldersList()));
+        int unlistedId = MapRanges.getUnlistedReplicaId(incarnation);
         for (Copy copy : copies) {
             int nodeId = copy.report.nodeId();
             int replicaId = listed.stream()
@@ -165,29 +164,64 @@ final class PartitionSurvey {
                     .orElse(copy.replicaId);
             plan.addParticipants(encodeReplica(new Topology.Replica(replicaId, nodeId, copy.report.region())));
             // A newer log can have the release of a restored replica, so its disk needs a release under another id.
-            boolean isListed = listed.stream().anyMatch(replica -> replica.nodeId() == nodeId);
-            holders.add(Holder.newBuilder()
-                    .setReplicaId(isListed ? replicaId : MapRanges.getUnlistedReplicaId(incarnation))
-                    .setNodeId(nodeId)
-                    .setDiskId(copy.report.status().getDiskId())
-                    .setIncarnation(incarnation)
-                    .build());
+            holders.add(createHolder(copy.report, isListed(nodeId) ? replicaId : unlistedId, incarnation));
         }
         // A node that has just received the map may open its replica later, under an id that a log has released.
         for (Report report : reports) {
             listed.stream()
                     .filter(replica -> replica.nodeId() == report.nodeId() && !hasCopy(replica))
-                    .forEach(replica -> holders.add(Holder.newBuilder()
-                            .setReplicaId(replica.id())
-                            .setNodeId(replica.nodeId())
-                            .setDiskId(report.status().getDiskId())
-                            .setIncarnation(incarnation)
-                            .build()));
+                    .forEach(replica -> holders.add(createHolder(report, replica.id(), incarnation)));
         }
+        selectFormerHosts(reports).forEach(report -> holders.add(createHolder(report, unlistedId, incarnation)));
         IntStream.range(0, Topology.REGION_COUNT)
                 .mapToObj(this::selectVoter)
                 .forEach(voter -> plan.addVoters(encodeReplica(voter)));
         return plan.addAllHolders(holders).build();
+    }
+
+    /**
+     * Selects the reports of unlisted nodes that may have dropped a replica. A disk that was copied during that erasure
+     * opens no replica, but holds its data.
+     */
+    private Stream<Report> selectFormerHosts(List<Report> reports) {
+        Set<Integer> releasedNodeIds = copies.stream()
+                .flatMap(copy -> copy.report.status().getRecovery().getReleasedDisksList().stream())
+                .map(Holder::getNodeId)
+                .collect(Collectors.toSet());
+        // In the lost history, the partition can have passed through any node of these regions.
+        Set<Integer> changedRegions = listed.stream()
+                .filter(replica -> replica.id() > Topology.REGION_COUNT && !isVoterInNewestLogs(replica))
+                .map(Topology.Replica::region)
+                .collect(Collectors.toSet());
+        return reports.stream()
+                .filter(report -> !isListed(report.nodeId())
+                        && (releasedNodeIds.contains(report.nodeId()) || changedRegions.contains(report.region())));
+    }
+
+    private boolean isVoterInNewestLogs(Topology.Replica replica) {
+        return streamNewestMemberships()
+                .allMatch(membership -> Quorums.listVoters(membership).stream()
+                        .anyMatch(voter -> voter.getReplicaId() == replica.id()));
+    }
+
+    private Stream<Membership> streamNewestMemberships() {
+        return IntStream.range(0, Topology.REGION_COUNT)
+                .boxed()
+                .flatMap(home -> streamGroups(home).max(LOG_ORDER).stream())
+                .map(GroupStatus::getMembership);
+    }
+
+    private boolean isListed(int nodeId) {
+        return listed.stream().anyMatch(replica -> replica.nodeId() == nodeId);
+    }
+
+    private static Holder createHolder(Report report, int replicaId, int incarnation) {
+        return Holder.newBuilder()
+                .setReplicaId(replicaId)
+                .setNodeId(report.nodeId())
+                .setDiskId(report.status().getDiskId())
+                .setIncarnation(incarnation)
+                .build();
     }
 
     /** Returns whether every participant of {@code plan} still has a replica. */

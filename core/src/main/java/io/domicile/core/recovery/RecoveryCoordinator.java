@@ -268,6 +268,7 @@ public final class RecoveryCoordinator {
                 .setOrderedIncarnation(
                         incarnations.getOrdered(session.getLineage().getId()))
                 .setStarted(erasures != null)
+                .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())
                 .addAllUnknownNodeIds(listUnknownNodeIds())
                 .addAllPlans(incarnations.listPlans())
@@ -288,7 +289,7 @@ public final class RecoveryCoordinator {
 
     private List<Holder> listReleasedDisks() {
         return partitions.getGroups().stream()
-                .flatMap(group -> group.getHolders().stream())
+                .flatMap(RaftGroup::streamLoggedHolders)
                 .filter(Holder::hasRelease)
                 .map(holder -> holder.toBuilder()
                         .clearRelease()

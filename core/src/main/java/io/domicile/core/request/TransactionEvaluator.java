@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.catalog.Catalog;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -9,6 +10,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationResult;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.ReadLimitException;
@@ -64,6 +66,11 @@ final class TransactionEvaluator {
                 throw new ReadLimitException();
             }
             String violation = checkConditions(operation, current);
+            if (request.isForCatalog()
+                    && operation.getType() == OperationType.OPERATION_TYPE_PUT
+                    && Catalog.isOutdatedMapWrite(operation.getKey(), operation.getValue(), version)) {
+                violation = "the map version is not in the range of the last recovery";
+            }
             if (violation == null) {
                 violation = applyOperation(operation, current, response);
             }

@@ -6,6 +6,8 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.core.catalog.Catalog;
+import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
@@ -18,11 +20,17 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.NodeReport;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ScanResult;
+import io.domicile.protocol.wire.Transaction;
+import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +42,26 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Losses of state while the map and the logs name different replicas. */
 class RecoveryAfterNodeChangeTest {
     private static final int OBSERVATION_MILLIS = 15_000;
+    private static final int LOG_SYNC_MILLIS = 6;
 
     /** The files and the maps of one disk. */
     private record Copy(SimulatedNode node, SimulatedDisk.Snapshot files, Topology topology) {}
+
+    /** Sends writes only after {@code writePermit} has completed. */
+    private record DelayingCatalogStore(CatalogStore delegate, CompletableFuture<Void> writePermit)
+            implements CatalogStore {
+        @Override
+        public CompletableFuture<TransactionResult> execute(Transaction transaction) {
+            return transaction.getOperations(0).getType() == OperationType.OPERATION_TYPE_PUT
+                    ? writePermit.thenCompose(_ -> delegate.execute(transaction))
+                    : delegate.execute(transaction);
+        }
+
+        @Override
+        public CompletableFuture<ScanResult> scan(Scan scan) {
+            return delegate.scan(scan);
+        }
+    }
 
     private FaultScript script;
     private MapEditor editor;
@@ -373,6 +398,29 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    void moveWaitsForReleasedDiskThatWasCopiedDuringErasure() {
+        runScript(() -> {
+            SimulatedNode drained = firstNodes.getFirst();
+            addNode(0);
+            Copy copy = drainAndCopyDuringErasure(drained);
+
+            recoverAndRequireWait(restoreCopies(List.of(copy), List.of(firstNodes.getLast())), drained);
+        });
+    }
+
+    @Test
+    void moveWaitsForErasingDiskThatNoSurvivingLogNames() {
+        runScript(() -> {
+            List<Copy> copies = new ArrayList<>(takeCopies(firstNodes));
+            SimulatedNode drained = replaceNode(firstNodes.getFirst());
+            editMap((topology, _) -> MapEdits.resumeNode(topology, firstNodes.getFirst().machine.name));
+            copies.add(drainAndCopyDuringErasure(drained));
+
+            recoverAndRequireWait(restoreCopies(copies, List.of()), drained);
+        });
+    }
+
+    @Test
     void ordersNothingWhileAnotherJurisdictionKnowsAddedNode() {
         runScript(() -> {
             List<Copy> copies = takeCopies(firstNodes);
@@ -454,6 +502,33 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    void refusesMapWriteThatWasPreparedBeforeRecovery() {
+        runScript(() -> {
+            SimulatedCatalogStore store = new SimulatedCatalogStore(
+                    script.cluster.maps, script.cluster.listClients(EU).getFirst());
+            DelayingCatalogStore delayingStore = new DelayingCatalogStore(store, new CompletableFuture<>());
+            CompletableFuture<Topology> result = new Catalog(delayingStore)
+                    .updateMap(
+                            script.cluster.maps.getTopology(),
+                            "eu",
+                            topology -> MapEdits.addNode(topology, "eu-1", createAddress(findSpare(0))));
+            Runnable endLoss = restoreCopies(takeCopies(firstNodes), List.of());
+            // The write must arrive before the balancer's first map.
+            Runnable endOutage = script.cluster.maps.beginCatalogOutage(EU);
+            script.recoverJurisdiction(EU, endLoss);
+            endOutage.run();
+            delayingStore.writePermit().complete(null);
+            endOutage = script.cluster.maps.beginCatalogOutage(EU);
+            script.waitUntil(result::isDone);
+            endOutage.run();
+
+            assertThatThrownBy(result::join).hasMessageContaining("CONDITION_FAILED");
+            addNode(0);
+            assertThat(script.cluster.maps.getMap(EU).version()).isGreaterThan(MapRanges.getFirstVersion(1));
+        });
+    }
+
+    @Test
     void drainNamesReplacedDisk() {
         runScript(() -> {
             SimulatedNode node = firstNodes.getFirst();
@@ -480,6 +555,43 @@ class RecoveryAfterNodeChangeTest {
 
             assertThat(obstacles).containsOnly("its replaced disk %016x to be retired".formatted(replacedDiskId));
         });
+    }
+
+    /** Returns a copy that holds the customer's records, and the log record that drops their replica. */
+    private Copy drainAndCopyDuringErasure(SimulatedNode node) {
+        editMap((topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+        script.waitUntil(() -> listCustomerGroups(node).isEmpty());
+        script.runForMillis(LOG_SYNC_MILLIS);
+        assertThat(node.getDevice().containsMarker(script.customer)).isTrue();
+        Copy copy = new Copy(node, node.getDevice().disk.takeSnapshot(), node.getDevice().topology);
+        waitForChanges();
+        return copy;
+    }
+
+    /** Recovers, cuts off {@code node}, which has opened no replica, and requires a move to wait for its disk. */
+    private void recoverAndRequireWait(Runnable endLoss, SimulatedNode node) {
+        script.waitUntil(node::isRunning);
+        assertThat(listCustomerGroups(node)).isEmpty();
+        script.cluster.getRecoveryOperator(EU).start();
+        script.waitUntil(() -> node.findShard(0).getStatus().getRecovery().getOrderedIncarnation() > 0);
+        script.cutLinks((from, to) -> to == node.machine);
+        script.waitUntil(() -> listCustomerGroups(firstNodes.getLast()).stream()
+                        .filter(group -> group.getCaughtUp() && !group.getReconciling())
+                        .count()
+                == Topology.REGION_COUNT);
+        script.runForMillis(OBSERVATION_MILLIS);
+        endLoss.run();
+
+        int attempt = script.startMove(EU, US);
+        script.runForMillis(OBSERVATION_MILLIS);
+
+        assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+        assertThat(script.getMove(EU, attempt).getWaitingForList())
+                .singleElement()
+                .asString()
+                .contains(node.machine.name);
+        script.healLinks();
+        script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
     }
 
     private void cutLinksToWitnesses() {

@@ -7,16 +7,24 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryBeforeFirstTermTest {
-    @Test
-    void recoversFromRegionThatWasCutOffSinceItsBootstrap() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFromRegionThatWasCutOffSinceItsBootstrap(boolean restoresDisks) {
         Topology topology = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT);
         FaultScript.runFromFirstStart(topology, ShardSettings.DEFAULT, script -> {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            Map<SimulatedNode, SimulatedDisk.Snapshot> snapshots = nodes.stream()
+                    .collect(Collectors.toMap(
+                            node -> node, node -> node.getDevice().disk.takeSnapshot()));
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
             Predicate<SimulatedNode> isBootstrapped =
                     node -> script.listGroups(node).stream().allMatch(GroupStatus::getElectable);
@@ -33,7 +41,12 @@ class RecoveryBeforeFirstTermTest {
             for (SimulatedNode node : nodes) {
                 if (node != survivor) {
                     node.holdDown(true);
-                    node.replaceDevice(true);
+                    if (restoresDisks) {
+                        node.getDevice().disk.restoreSnapshot(snapshots.get(node));
+                        node.markUntrusted();
+                    } else {
+                        node.replaceDevice(true);
+                    }
                     node.release();
                 }
             }
