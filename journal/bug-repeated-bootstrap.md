@@ -18,10 +18,13 @@ That left a gap: if no witness answered within 2.5 s, the empty jurisdiction ser
 from a real first one, so no timeout is safe. A node now creates a partition only after all its witnesses have answered. One answer
 would not do, since that jurisdiction can have lost its volumes too. The other two nodes adopt the partition as before.
 
+A model that tested this showed that the witnesses of one node sufficed, even on empty disks, while the only one that remembered was
+down. Now the witnesses of all three nodes must answer, and none may name a disk.
+
 **Limit.** If every jurisdiction has lost its volumes, or there is only one, nothing is left that remembers the first start. The files
 and messages are then those of a new cluster, so no fix is possible.
 
 **Tests.** In `BootstrapTest`: `repeatedBootstrapOfAllRegionsCreatesNoPartition`, `repeatedBootstrapWithoutWitnessesCreatesNoPartition`,
-`newJurisdictionFormsOnceItsWitnessesAnswer` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
+`repeatedBootstrapWaitsForTheOnlyWitnessWithItsDisk`, `newJurisdictionFormsOnceItsWitnessesAnswer` and `jurisdictionThatNeverFormedCanBootstrapOnOtherDisks`.
 
-**Cost.** A new field in disk reports. A jurisdiction of a new cluster no longer serves before the others have started.
+**Cost.** New fields in disk reports and bootstrap replies. A jurisdiction of a new cluster no longer serves before the others have started.

@@ -150,7 +150,7 @@ final class ShardComponents {
                 callbacks,
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
-        bootstrap = new Bootstrap(localShard, session, partitions);
+        bootstrap = new Bootstrap(localShard, session, partitions, this::isConfirmedAsNew);
         departures = new Departures(localShard, clock, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
@@ -341,5 +341,10 @@ final class ShardComponents {
 
     private boolean hasReplicatedState() {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
+    }
+
+    private boolean isConfirmedAsNew() {
+        return session.isConfirmedByWitnesses()
+                && witnesses.getWitnessedDiskIds().isEmpty();
     }
 }

@@ -83,7 +83,7 @@ final class RunningCluster {
                 .flatMap(name -> Stream.of(name + "-1-0", name + "-2-0", name + "-3-0"))
                 .toList();
         // The first start of eu needs the answers of these witnesses.
-        List<String> temporaryNodes = nodes.contains("us-1-0") ? List.of() : List.of("us-1-0", "us-2-0");
+        List<String> temporaryNodes = nodes.contains("us-1-0") ? List.of() : List.of("us-1-0", "us-2-0", "us-3-0");
         for (String node :
                 Stream.concat(temporaryNodes.stream(), nodes.stream()).toList()) {
             if (Files.notExists(cluster.getFile(node))) {

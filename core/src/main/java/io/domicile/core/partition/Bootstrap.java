@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class Bootstrap {
     private final LocalShard localShard;
     private final Session session;
     private final Partitions partitions;
+    private final BooleanSupplier isConfirmedAsNew;
 
     /** By partition index, the last reply that reported an empty replica. */
     private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
@@ -43,7 +45,9 @@ public final class Bootstrap {
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
-    public Bootstrap(LocalShard localShard, Session session, Partitions partitions) {
+    /** {@code isConfirmedAsNew} tells whether all witnesses have answered that no disk of this node has had state. */
+    public Bootstrap(LocalShard localShard, Session session, Partitions partitions, BooleanSupplier isConfirmedAsNew) {
+        this.isConfirmedAsNew = isConfirmedAsNew;
         this.localShard = localShard;
         this.session = session;
         this.partitions = partitions;
@@ -86,6 +90,7 @@ public final class Bootstrap {
         BootstrapReply.Builder reply = BootstrapReply.newBuilder()
                 .setQueryId(query.getQueryId())
                 .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
+                .setConfirmedAsNew(isConfirmedAsNew.getAsBoolean())
                 .setNewCluster(isFormattedForNewCluster())
                 .addAllFirstHolders(listFirstHolders(partition));
         from.send(PeerMessage.newBuilder().setBootstrapReply(reply));
@@ -111,7 +116,9 @@ public final class Bootstrap {
                 && previous.replicaId() != from.id()
                 && previous.body().getQueryId() == reply.getQueryId()
                 && (previous.body().getNewCluster() || reply.getNewCluster())
-                && checkWitnesses()) {
+                && checkWitnesses()
+                && previous.body().getConfirmedAsNew()
+                && reply.getConfirmedAsNew()) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
@@ -128,14 +135,14 @@ public final class Bootstrap {
 
     /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */
     private boolean checkWitnesses() {
-        if (!session.isConfirmedByWitnesses() && !hasLoggedWait) {
+        if (!isConfirmedAsNew.getAsBoolean() && !hasLoggedWait) {
             hasLoggedWait = true;
             LOG.warn(
                     "{}: a new jurisdiction serves only once the other jurisdictions have confirmed that it never had"
                             + " data; start their nodes, and check the border ports",
                     localShard);
         }
-        return session.isConfirmedByWitnesses();
+        return isConfirmedAsNew.getAsBoolean();
     }
 
     /** Any other disk has started untrusted, which begins a new lineage. */

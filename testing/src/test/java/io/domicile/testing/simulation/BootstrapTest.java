@@ -122,6 +122,33 @@ class BootstrapTest {
     }
 
     @Test
+    void repeatedBootstrapWaitsForTheOnlyWitnessWithItsDisk() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.runForMillis(1_500);
+            for (int jurisdiction : List.of(US, FaultScript.BR)) {
+                script.cluster.monitor.acceptDataLoss(jurisdiction);
+                script.cluster.listNodes(jurisdiction).forEach(node -> node.holdDown(true));
+            }
+            nodes.forEach(BootstrapTest::restartOnNewDisk);
+            for (int jurisdiction : List.of(US, FaultScript.BR)) {
+                for (SimulatedNode witness :
+                        script.cluster.listNodes(jurisdiction).subList(0, 2)) {
+                    witness.replaceDevice(false);
+                    witness.release();
+                }
+            }
+
+            script.runForMillis(10_000);
+            assertRecovering(script, nodes);
+            script.getNode(US, 2).release();
+            script.getNode(FaultScript.BR, 2).release();
+            script.runForMillis(10_000);
+            assertRecovering(script, nodes);
+        });
+    }
+
+    @Test
     void witnessStopsRepeatedBootstrapAfterRestart() {
         FaultScript.run(script -> {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
