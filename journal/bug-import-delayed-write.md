@@ -14,6 +14,10 @@ has a concurrent writer, and is written without a condition; otherwise an import
 - A resumed run waited 35 s. A model that tested this showed the same overwrite without `--checkpoint`, where nothing tells of the earlier run. The wait is removed.
 - Idempotency keys derived from the checkpoint were not built: they depend on batch boundaries, which change when the operator corrects a line, and if the key of an earlier batch expires before that of a later one, the earlier line wins.
 
+**Limit.** A model that tested the fix deleted the record after the second run. The condition "absent" then held again, and the delayed
+request created it. That is the documented effect of any write whose outcome is unknown. A deleted record has no version, so no
+condition can prevent it.
+
 **Test.** `ConditionalPutsIT.delayedRequestOfInterruptedRunOverwritesNothing`.
 
 **Cost.** A batch that overwrites a record is sent twice, with a read between. If the stored values are over twice as large as
