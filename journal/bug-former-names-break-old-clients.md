@@ -8,8 +8,9 @@
 **Cause.** The field was added to the map, which nodes send to clients unchanged.
 
 **Fix.** A node sends it only to a client that asks. Omitting it for all was rejected: `import` resolves homes by it, and
-`region recover` installs the map that its client has received.
+`region recover` installs the map that its client has received. A model that tested the fix found the same field in the results of
+`/v1/admin`, so the old `region replace` and `cert revoke` took effect and then failed. A header now asks for it there.
 
 **Tests.** `FormerRegionNamesTest`.
 
-**Cost.** The new field `accepts_former_names` of `Hello` and `TopologyQuery`.
+**Cost.** The new field `accepts_former_names` of `Hello` and `TopologyQuery`, and the header `Domicile-Accept-Former-Names`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TopologyQuery;
+import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,5 +36,15 @@ class FormerRegionNamesTest extends ClusterFixture {
             assertThat(connection.sendRequest(query).getTopologyJson()).contains("us-old");
         }
         assertThat(nodes.openClient("eu-app").getTopology()).isEqualTo(topology);
+
+        for (String body : List.of("{\"action\":\"ReadMap\"}", "{\"action\":\"InspectNode\",\"node\":\"eu-1-0\"}")) {
+            assertThat(nodes.sendRequest("eu-admin", "POST", "/v1/admin", body).body())
+                    .contains("us-1")
+                    .doesNotContain("former_names");
+            assertThat(nodes.sendRequest(
+                                    "eu-admin", "POST", "/v1/admin", body, AdminRequest.FORMER_NAMES_HEADER, "true")
+                            .body())
+                    .contains("us-old");
+        }
     }
 }

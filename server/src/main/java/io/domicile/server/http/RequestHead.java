@@ -12,6 +12,7 @@ import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
+import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -41,6 +42,7 @@ final class RequestHead {
     private RequestOptions options;
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
+    private final boolean acceptsFormerNames;
 
     private RequestHead(Endpoint endpoint, PathTemplate.Match path, QueryStringDecoder target, HttpHeaders headers) {
         RequestHeaders.checkOrigin(endpoint, headers);
@@ -52,6 +54,7 @@ final class RequestHead {
         this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead());
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
+        this.acceptsFormerNames = headers.contains(AdminRequest.FORMER_NAMES_HEADER);
     }
 
     /** Parses {@code request}, or throws a {@link RouteException} if no endpoint matches. */
@@ -75,6 +78,10 @@ final class RequestHead {
 
     Endpoint getEndpoint() {
         return endpoint;
+    }
+
+    boolean acceptsFormerNames() {
+        return acceptsFormerNames;
     }
 
     String getCustomerId() {
