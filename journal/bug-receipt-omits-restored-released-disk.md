@@ -14,7 +14,8 @@ The first attempt used only committed releases, and missed those that a restarte
 Naming every node was rejected by reasoning: each group would keep one signed release per node of the jurisdiction. So was a report of the
 unfinished erasures, because a shard forgets them at a restart between its checkpoint and its purge.
 
-**Not covered.** A replica move that began and was reverted after the surviving copies leaves no trace in the map or the logs, if the region is back on the replica that they know.
+**Open.** A replica move that began and was reverted after the surviving copies leaves no trace in the map or the logs, if the region is back on the replica that they know.
+Its target is then still omitted: `moveWaitsForErasingDiskOfRevertedReplicaMove` is expected to fail.
 
 **Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForReleasedDiskThatWasCopiedDuringErasure` and `moveWaitsForErasingDiskThatNoSurvivingLogNames`.
 

@@ -421,6 +421,37 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Neither the map nor a surviving log shows a reverted move",
+            withExceptions = AssertionError.class)
+    void moveWaitsForErasingDiskOfRevertedReplicaMove() {
+        runScript(() -> {
+            List<Copy> copies = new ArrayList<>(takeCopies(firstNodes));
+            SimulatedNode target = addNode(0);
+            editMap((topology, _) -> {
+                Topology.Jurisdiction map = topology.jurisdictions().get(EU);
+                Topology.Replica added = new Topology.Replica(MapRanges.getFirstReplicaId(map), target.nodeId, 0);
+                return new Topology.Jurisdiction(
+                        map.name(),
+                        map.regions(),
+                        map.version() + 1,
+                        listInitialReplicas().stream()
+                                .map(replicas -> Stream.concat(replicas.stream(), Stream.of(added))
+                                        .toList())
+                                .toList());
+            });
+            script.waitUntil(() -> target.getDevice().containsMarker(script.customer));
+            editor.addEdit("revert the moves", false, (topology, _) -> {
+                Topology.Jurisdiction map = MapEdits.drainNode(topology, target.machine.name);
+                return new Topology.Jurisdiction(map.name(), map.regions(), map.version(), listInitialReplicas());
+            });
+            copies.add(copyDuringErasure(target));
+
+            recoverAndRequireWait(restoreCopies(copies, List.of()), target);
+        });
+    }
+
+    @Test
     void ordersNothingWhileAnotherJurisdictionKnowsAddedNode() {
         runScript(() -> {
             List<Copy> copies = takeCopies(firstNodes);
@@ -557,9 +588,13 @@ class RecoveryAfterNodeChangeTest {
         });
     }
 
-    /** Returns a copy that holds the customer's records, and the log record that drops their replica. */
     private Copy drainAndCopyDuringErasure(SimulatedNode node) {
         editMap((topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+        return copyDuringErasure(node);
+    }
+
+    /** Returns a copy that holds the customer's records, and the log record that drops their replica. */
+    private Copy copyDuringErasure(SimulatedNode node) {
         script.waitUntil(() -> listCustomerGroups(node).isEmpty());
         script.runForMillis(LOG_SYNC_MILLIS);
         assertThat(node.getDevice().containsMarker(script.customer)).isTrue();
