@@ -126,6 +126,11 @@ public final class BorderInbox {
         switch (message.getBodyCase()) {
             case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
             case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY -> driver.receiveBorderReply(message);
+            case OWNERSHIP_CLAIM -> {
+                // The owning group is either reconciling or serving.
+                recovery.accept(message);
+                router.dispatch(new BorderTask(relayed, null));
+            }
             case LOCATE_REPLY -> locator.receiveReply(message);
             default -> {
                 if (Border.selectLane(message) == BorderLane.BULK
@@ -258,7 +263,9 @@ public final class BorderInbox {
                         || Customers.isResident(header)
                         || header.getGeneration() > message.getAttempt();
             }
-            return message.hasErasureNotice() || message.getChunk().getData().getIndex() > 0;
+            return message.hasErasureNotice()
+                    || message.hasOwnershipClaim()
+                    || message.getChunk().getData().getIndex() > 0;
         }
 
         @Override
@@ -272,6 +279,7 @@ public final class BorderInbox {
                 }
                 case DECISION -> destination.receiveDecision(customer, message);
                 case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);
+                case OWNERSHIP_CLAIM -> destination.receiveOwnershipClaim(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }
             return true;

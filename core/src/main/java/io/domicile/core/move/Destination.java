@@ -66,6 +66,16 @@ final class Destination {
         customer.propose(change, acknowledge);
     }
 
+    void receiveOwnershipClaim(OwnedCustomer customer, BorderMessage message) {
+        Placement granted = OwnershipClaims.grantClaim(
+                customer.getPlacement(), message.getAttempt(), border.getJurisdiction(message.getOriginNodeId()));
+        if (granted != null && customer.admitsErasure()) {
+            Change.Builder change = customer.createChange();
+            change.getHeaderBuilder().setPlacement(granted);
+            customer.propose(change, Completion.IGNORE);
+        }
+    }
+
     private void activate(OwnedCustomer customer, BorderMessage message) {
         MoveDecision decision = message.getDecision();
         int attempt = message.getAttempt();

@@ -48,6 +48,13 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
                 || summary.getResidence() == Residence.RESIDENCE_FROZEN;
     }
 
+    /** Returns whether this jurisdiction is recovering, and has complete records from an arrival after {@code generation}. */
+    boolean hasRestoredCopyAfter(int generation) {
+        return summary.getReconciling()
+                && summary.getGeneration() > generation
+                && (isResident() || isPrepared(summary.getGeneration()));
+    }
+
     boolean isPrepared(int attempt) {
         return summary.getResidence() == Residence.RESIDENCE_PREPARED && summary.getGeneration() == attempt;
     }

@@ -169,6 +169,7 @@ final class InventoryResponder {
         Placement placement = header.getPlacement();
         return !placement.getHintJurisdiction().isEmpty()
                 || placement.getArrivalAttempt() > 0
+                || placement.getSettledAttempt() > 0
                 || (Customers.isResident(header) && header.getGeneration() > 0)
                 || placement.getMovesList().stream()
                         .anyMatch(move -> move.getInbound()
@@ -190,6 +191,7 @@ final class InventoryResponder {
                 .setArrivalAttempt(
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
+                .setLost(placement.getLost())
                 .setLocationAttempt(location.attempt())
                 .setLocationNodeId(border.findReplica(location.jurisdiction(), digest));
         placement.getMoveSourcesList().stream()

@@ -3,6 +3,7 @@ package io.domicile.core.recovery;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
+import io.domicile.core.move.OwnershipClaims;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionEntry;
@@ -18,10 +19,13 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.InventoryReply;
+import io.domicile.protocol.wire.OwnershipClaim;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.storage.RecordStore;
 import java.util.HashMap;
@@ -144,9 +148,36 @@ final class Reconciliation {
         }
     }
 
+    /** Grants a claim for a customer before {@link #cursor}, so that two recoveries never wait for each other to serve. */
+    void receiveOwnershipClaim(String claimant, BorderMessage message) {
+        Digest digest = Border.getDigest(message);
+        if (localShard.getTopology().getPartition(digest) != partition.getIndex()
+                || (cursor != null && digest.compareTo(cursor) >= 0)
+                || !leader.equals(group.getLeader())
+                || !group.getMembership().getReconciling()
+                || !isReadyToPropose()) {
+            return;
+        }
+        CustomerHeader header = customers.getHeader(digest);
+        Placement granted = OwnershipClaims.grantClaim(header.getPlacement(), message.getAttempt(), claimant);
+        if (granted != null && granted.getHome() == group.getHome()) {
+            proposeChange(Change.newBuilder()
+                    .setDigestHigh(digest.high())
+                    .setDigestLow(digest.low())
+                    .setHeader(header.toBuilder()
+                            .setSequence(header.getSequence() + 1)
+                            .setPlacement(granted))
+                    .build());
+        }
+    }
+
+    private boolean isReadyToPropose() {
+        return leader.mayPropose() && group.getCommitIndex() >= group.getLastIndex();
+    }
+
     /** Takes the next step. {@code erasures} is null until this process has received the operator's order. */
     void advance(@Nullable ProvenErasures erasures) {
-        if (!leader.mayPropose() || group.getCommitIndex() < group.getLastIndex()) {
+        if (!isReadyToPropose()) {
             return;
         }
         if (!hasAllCustomers) {
@@ -218,11 +249,46 @@ final class Reconciliation {
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
         digests.addAll(complete.getErasures().local().tailSet(first));
         digests.addAll(complete.getErasures().foreign().tailSet(first));
+        Digest firstClaimed = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
-            reconcileCustomer(digest, complete.getRecords(digest), erasures, complete);
+            List<ForeignRecord> records = complete.getRecords(digest);
+            if (tryClaimOwnership(digest, records) && firstClaimed == null) {
+                firstClaimed = digest;
+            } else if (firstClaimed == null) {
+                reconcileCustomer(digest, records, erasures, complete);
+            }
+        }
+        if (firstClaimed != null) {
+            cursor = firstClaimed;
+            return;
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
+    }
+
+    /**
+     * Returns whether the customer must wait for a claim. None is sent while the lost home waits for the disks of a third
+     * jurisdiction, because a later erasure here would not wait for them.
+     */
+    private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records) {
+        if (records.isEmpty()) {
+            return false;
+        }
+        CustomerHeader header = customers.getHeader(digest);
+        ForeignRecord lostHome =
+                CustomerResolver.findLostHome(localShard.getJurisdiction().name(), header, records);
+        if (lostHome == null
+                || header.getPlacement().getHome() != group.getHome()
+                || lostHome.summary().getOtherSourceAttemptsCount() > 0) {
+            return false;
+        }
+        border.sendToReplicas(
+                lostHome.jurisdiction(),
+                digest,
+                BorderMessage.newBuilder()
+                        .setAttempt(lostHome.location().attempt())
+                        .setOwnershipClaim(OwnershipClaim.getDefaultInstance()));
+        return true;
     }
 
     private InventoryPage startPage(Digest first, ProvenErasures erasures) {
@@ -320,6 +386,10 @@ final class Reconciliation {
                 .addAllErasingJurisdictions(erasingJurisdictions);
         proposeChange(change.build());
         reportOutcome(digest, change.getHeader(), outcome);
+        if (!hint.isEmpty()
+                && CustomerResolver.findLostHome(localShard.getJurisdiction().name(), header, records) != null) {
+            lossListener.accept(digest.toString());
+        }
     }
 
     private void proposeChange(Change change) {

@@ -1,0 +1,108 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.BR;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static io.domicile.testing.simulation.RegionRecoveryTest.getFailureCode;
+import static io.domicile.testing.simulation.RegionRecoveryTest.restoreSnapshots;
+import static io.domicile.testing.simulation.RegionRecoveryTest.takeSnapshots;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.storage.disk.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A recovered destination has lost an arrival. An earlier home is then restored from a copy that has the records. */
+class LostArrivalRecoveryTest {
+    @Test
+    void sourceServesLastCopyAndCanRepeatMove() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
+            MoveId moveId = moveAndLoseArrival(script, EU);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            operator.movesAbroad.add(moveId);
+
+            recoverFromSnapshots(script, EU, snapshots);
+
+            assertThat(operator.listReports())
+                    .flatMap(report -> report.status().getRecovery().getUndoneMovesList())
+                    .containsOnly(moveId.toString());
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(getHint(script, US)).isEqualTo("eu");
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void erasureOfLostCustomerIsNotUndone() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
+            moveAndLoseArrival(script, EU);
+            script.waitForMoveReport(US, RegionRecoveryTest.startErasure(script, US), MoveState.MOVE_STATE_DONE);
+
+            recoverFromSnapshots(script, EU, snapshots);
+
+            assertThat(getHint(script, EU)).isEqualTo("us");
+            assertThat(getFailureCode(script, US)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
+    void destinationThatIsRestoredToBeforeClaimRefersToSource() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
+            moveAndLoseArrival(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            recoverFromSnapshots(script, EU, sourceSnapshots);
+
+            recoverFromSnapshots(script, US, destinationSnapshots);
+
+            assertThat(getHint(script, US)).isEqualTo("eu");
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void newerOfTwoRestoredCopiesIsServed() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> olderSnapshots = takeSnapshots(script, EU);
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            script.write(BR, "key", "new");
+            List<SimulatedDisk.Snapshot> newerSnapshots = takeSnapshots(script, BR);
+            moveAndLoseArrival(script, BR);
+            Runnable endOlderLoss = restoreSnapshots(script, EU, olderSnapshots, true);
+            Runnable endNewerLoss = restoreSnapshots(script, BR, newerSnapshots, true);
+
+            script.cluster.getRecoveryOperator(BR).start();
+            script.recoverJurisdiction(EU, endOlderLoss);
+            script.runForMillis(10_000);
+            endNewerLoss.run();
+
+            assertThat(script.read(BR, "key")).isEqualTo("new");
+            assertThat(getHint(script, US)).isEqualTo("br");
+            assertThat(getHint(script, EU)).isIn("us", "br");
+        });
+    }
+
+    private static MoveId moveAndLoseArrival(FaultScript script, int source) {
+        List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, US);
+        int attempt = script.startMove(source, US);
+        script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+        recoverFromSnapshots(script, US, snapshots);
+        assertThat(getFailureCode(script, US)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        return new MoveId(script.customer.digest(), attempt);
+    }
+
+    private static void recoverFromSnapshots(
+            FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {
+        script.recoverJurisdiction(jurisdiction, restoreSnapshots(script, jurisdiction, snapshots, true));
+    }
+
+    private static String getHint(FaultScript script, int jurisdiction) {
+        return script.call(jurisdiction, script.createGet("key")).getFailure().getHintJurisdiction();
+    }
+}
