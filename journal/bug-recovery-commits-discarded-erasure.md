@@ -16,4 +16,4 @@ it. If a later move has only staged records, that move is aborted and the erasur
 `restoredErasureFollowsAbortOfMoveWithLaterAttempt`.
 
 **Cost.** None. If the customer never left, the erasure still takes effect: the restored log has removed the records before
-the reconciliation.
+the reconciliation. A [later fix](bug-recovery-executes-cancelled-erasure.md) prevents that if the disk has a later write.

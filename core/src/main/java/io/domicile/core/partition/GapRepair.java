@@ -44,6 +44,12 @@ final class GapRepair {
             header = previous.toBuilder()
                     .setSequence(held.getLast().change().getHeader().getSequence());
             header.getPlacementBuilder().setLost(previous.getPlacement().getLost() || previous.getSequence() == 0);
+            if (previous.getPlacement().getErased()
+                    && held.stream()
+                            .anyMatch(each -> DiscardedTombstones.disprovesTombstone(
+                                    each.change().getHeader(), previous))) {
+                replaceErasureByLoss(header);
+            }
         }
         return Change.newBuilder()
                 .setDigestHigh(first.change().getDigestHigh())
@@ -62,6 +68,21 @@ final class GapRepair {
             repair.getHeaderBuilder().setPlacement(LossMarks.markLoss(previous, previous.getPlacement()));
         }
         return repair.build();
+    }
+
+    /** The erasure has removed the records, because its disk lacked the change that disproves it. */
+    private static void replaceErasureByLoss(CustomerHeader.Builder header) {
+        Placement.Builder placement = header.getPlacementBuilder();
+        Move erasure = Moves.find(placement.build(), placement.getAttempt());
+        if (erasure != null && !Moves.isFinished(erasure)) {
+            placement
+                    .removeMoves(placement.getMovesList().indexOf(erasure))
+                    .setArrivalAttempt(erasure.getArrivalAttempt())
+                    .clearErased()
+                    .clearNeedsWitness()
+                    .setLost(true);
+            header.setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
+        }
     }
 
     /** Only a creation, a re-home or an arrival changes the owner. Each leaves a resident without an undecided move. */

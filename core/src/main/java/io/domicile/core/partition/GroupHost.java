@@ -201,6 +201,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public long findDiscardedIndex(long firstIndex) {
+        return partition.findDiscardedIndex(getGroup(), firstIndex);
+    }
+
+    @Override
     public void notifyTruncation(long index) {
         markAllEntriesUrgent();
         RaftGroup group = getGroup();

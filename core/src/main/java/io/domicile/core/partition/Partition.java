@@ -347,6 +347,10 @@ public final class Partition {
         return entry.copyWithoutContents();
     }
 
+    long findDiscardedIndex(RaftGroup group, long firstIndex) {
+        return DiscardedTombstones.findFirstIndex(group, firstIndex, groups, heldChanges);
+    }
+
     /** No header here records a chunk that was never committed, and a recovery can make its source forget the move. */
     void discardEntry(PartitionEntry entry) {
         if (entry.hasContents()

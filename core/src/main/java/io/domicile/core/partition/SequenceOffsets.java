@@ -19,6 +19,11 @@ final class SequenceOffsets {
     /** The {@link SteadyClock} reading of the first call for {@link #leader}. */
     private long firstReading;
 
+    /** Returns whether an offset lies between the two numbers. Logs from before version 0.3.0 have none. */
+    static boolean followsOffset(long sequence, long earlierSequence) {
+        return sequence - earlierSequence > OFFSET_PER_TERM / 2;
+    }
+
     /** Returns the offset of a change that directly follows an applied header with {@code appliedReading}. */
     long selectOffset(Leader currentLeader, long appliedReading, long currentReading) {
         if (!currentLeader.equals(leader)) {

@@ -510,6 +510,22 @@ public final class RaftGroup implements EntryReader {
         }
     }
 
+    /**
+     * Only entries of the last term are examined, because an earlier recovery may have committed the others. The first entry
+     * of the new term makes the truncation durable.
+     */
+    private void truncateDiscardedEntries() {
+        long firstIndex = log.getLastIndex() + 1;
+        while (firstIndex > log.getCommitIndex() + 1 && log.getTerm(firstIndex - 1) == log.getLastTerm()) {
+            firstIndex--;
+        }
+        long discardedIndex = stateMachine.findDiscardedIndex(firstIndex);
+        if (discardedIndex <= log.getLastIndex()) {
+            stateMachine.notifyTruncation(discardedIndex);
+            log.truncateFrom(discardedIndex);
+        }
+    }
+
     private Leader createLeader() {
         long term = state.getTerm();
         ReplicatorSet replicators = new ReplicatorSet(
@@ -556,6 +572,9 @@ public final class RaftGroup implements EntryReader {
             state.recordLeader(getReplicaId());
             listener.notifyElection();
             follower.forgetLeader();
+            if (forced) {
+                truncateDiscardedEntries();
+            }
             leader = createLeader();
             leader.startTerm(forced);
             // Only now: after a crash in between, two trusted replicas could elect a leader that does not reconcile.

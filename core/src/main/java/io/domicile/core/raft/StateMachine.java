@@ -45,6 +45,9 @@ public interface StateMachine {
     /** Is told that the uncommitted entries from {@code index} on are about to leave the log. */
     void notifyTruncation(long index);
 
+    /** Returns an index from {@code firstIndex} on whose entry was provably never committed, or {@link Long#MAX_VALUE}. */
+    long findDiscardedIndex(long firstIndex);
+
     /** Starts to copy the state of {@code leader}, whose log lacks needed entries. It ends in {@link RaftGroup#raiseBase}. */
     void requestMerge(Replica leader);
 

@@ -323,6 +323,11 @@ final class TestReplica
     public void notifyTruncation(long index) {}
 
     @Override
+    public long findDiscardedIndex(long firstIndex) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public LogEntry filterEntry(LogEntry entry) {
         return null;
     }

@@ -9,6 +9,8 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +34,35 @@ class DiscardedEntryRecoveryTest {
     }
 
     @Test
+    void keepsRecordsIfSurvivingWriteDisprovesErasure() {
+        FaultScript.run(script -> {
+            recoverFromDeposedLeader(script, 1, createErasure(script), false);
+
+            assertThat(listCustomersWithGaps(script))
+                    .containsOnly(script.customer.digest().toString());
+            Response export = script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setScan(Scan.newBuilder().setAllowsGap(true).setLimit(10))
+                            .build());
+            assertThat(export.getScan().getRecordsList())
+                    .map(record -> record.getValue().toStringUtf8())
+                    .contains("surviving");
+        });
+    }
+
+    private static Request createErasure(FaultScript script) {
+        return script.customer
+                .createRequest()
+                .setStartMove(StartMove.getDefaultInstance())
+                .build();
+    }
+
+    @Test
     void servesCopiedCustomerWithoutDiscardedWritesOnEveryReplica() {
         FaultScript.run(script -> {
-            recoverFromDeposedLeader(script, 6, false, true);
+            recoverFromDeposedLeader(script, 6, null, true);
 
             assertThat(listCustomersWithGaps(script)).isEmpty();
             for (int home = 0; home < Topology.REGION_COUNT; home++) {
@@ -50,7 +78,7 @@ class DiscardedEntryRecoveryTest {
     @Test
     void restoredReplicaGetsNoDeltaDuringRecovery() {
         FaultScript.run(script -> {
-            recoverFromDeposedLeader(script, 6, false, true);
+            recoverFromDeposedLeader(script, 6, null, true);
 
             assertThat(script.getCounter(script.getNode(EU, 2), "customers_copied"))
                     .isPositive();
@@ -60,7 +88,7 @@ class DiscardedEntryRecoveryTest {
     }
 
     private static void recoverAndRequireGap(FaultScript script, int discardedWriteCount, boolean discardsRehome) {
-        recoverFromDeposedLeader(script, discardedWriteCount, discardsRehome, false);
+        recoverFromDeposedLeader(script, discardedWriteCount, discardsRehome ? script.createRehome(1) : null, false);
 
         assertThat(listCustomersWithGaps(script))
                 .containsOnly(script.customer.digest().toString());
@@ -73,7 +101,7 @@ class DiscardedEntryRecoveryTest {
     }
 
     private static void recoverFromDeposedLeader(
-            FaultScript script, int discardedWriteCount, boolean discardsRehome, boolean copiesCustomer) {
+            FaultScript script, int discardedWriteCount, Request discardedCommand, boolean copiesCustomer) {
         SimulatedNode survivor = script.getNode(EU, 0);
         SimulatedNode newHome = script.getNode(EU, 1);
         SimulatedNode successor = script.getNode(EU, 2);
@@ -85,7 +113,7 @@ class DiscardedEntryRecoveryTest {
         for (int index = 0; index < discardedWriteCount; index++) {
             sendUncommitted(script, survivor, script.createPut("discarded", "value").toBuilder(), index);
         }
-        if (discardsRehome) {
+        if (discardedCommand != null) {
             Placement placement = script.cluster
                     .monitor
                     .getTracker(script.customer)
@@ -94,7 +122,7 @@ class DiscardedEntryRecoveryTest {
             sendUncommitted(
                     script,
                     survivor,
-                    script.createRehome(1).toBuilder()
+                    discardedCommand.toBuilder()
                             .setExpectedPlacementVersion(placement.getEpoch() + placement.getAttempt()),
                     discardedWriteCount);
         }
