@@ -43,6 +43,41 @@ this order, on one cluster. Times include starting the JVMs. The first nine rows
 | The guide described replacing an authority, but no command creates one | Documented as a limit. |
 | The release archive had no client artifact | It has a Maven repository and Javadoc. |
 
+## A second walk, for 0.3.0
+
+A model that had not written the code turned the runbook's sentences into checks, and ran them at 7cce6f5a on real processes on
+loopback. Most entries ran twice: on a new cluster, and after a node was added, drained and removed and a region was replaced.
+It compared 15,952 increments with idempotency keys with their expected results, and none was wrong. Its five cores were saturated,
+so it judged no statement about time.
+
+| Entry | Result | Not checked |
+|---|---|---|
+| A node is down | Held | That a returning node gets new replicas |
+| A disk is lost | Held | `recovering` in `node list` |
+| A region is down | Held, except that `status` ignored the catalog's redundancy, and `region replace` called a full node down | |
+| Two regions are down | Held | |
+| Two regions have lost state | Two losses: [the last copy was erased](bug-recovery-erases-last-copy.md), and [a cancelled erasure was executed](bug-recovery-executes-cancelled-erasure.md). One false `done`: a removed node's second disk was forgotten. | Customers that were being moved or damaged; the limits of 1,000 and 50; `--endpoints` |
+| A customer is damaged | Held | The alert, a pipe, an interrupted restore |
+| A customer has a gap | Held, on a new cluster | The refusal to move, idempotency keys, `too_large` |
+| A move is stuck | Held | `other moves`; all drain rows but the first |
+| A disk is full | With two full regions, `node add` and `cert revoke` failed. A full node's drain did not end. | Replays; the reserve for erasures |
+| A certificate expires | Held | The Java client's reload |
+| Using your own authority | Held | Refusal of the old authority; use before the first start; Python's chain |
+| A key has leaked | Held, except with full disks | Closing of open connections; the limits |
+| Snapshot; unencrypted volume | Held | `lsblk` and `swapon` |
+
+Several sentences were false or incomplete, and were corrected:
+
+- `status` does not list the disk of a node that is merely down, and does not show an expired certificate.
+- No entry covered a host that is lost for good while a second region has lost its disk.
+- A recovery forgets a move that was `done` in the lost time, and waits for a jurisdiction that needs a recovery too.
+- A copy has the id of its original disk, so no move waits for the original.
+- The balancer does move replicas off a full node, though only for balance.
+- Commands with `--dir` can be refused until a revoked certificate there is replaced.
+
+Three leads from reading the code were not tried: the placeholder disk of a second recovery may start as retired; `SequenceOffsets`
+can take a header from another group as one of its own term; and `cert renew` issues certificates that outlive their authority.
+
 ## Revocation
 
 A certificate revocation list would need the offline authority for each change, and a copy on every node. The map already
