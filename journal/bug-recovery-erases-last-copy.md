@@ -18,11 +18,12 @@ All leaders proceed in the order of digests, so the lowest waiting claim is alwa
 | Ignore a lost location | The lost home would still accept an erasure and sign its receipt, and would refuse the repeated move. |
 | Keep the records, and tell the lost home afterwards | It could erase the customer in between. |
 
-**Tests.** `LostArrivalRecoveryTest`. Three of its four tests failed before the fix. The fourth checks that an erasure at the
+**Tests.** `LostArrivalRecoveryTest`. Three of its tests failed before the fix. Another checks that an erasure at the
 lost home holds. None makes two recoveries claim from each other.
 
 **Cost.** A new border message, and `CustomerSummary.lost`. The recovery waits until the lost home has committed the hint.
 
 **Not covered.** No claim is sent while the lost home has an unfinished move from a third jurisdiction, because a later erasure would
-not wait for that jurisdiction's disks. The restored records are then erased, and the customer is listed as lost. A restored copy is also
+not wait for that jurisdiction's disks. The restored records are then erased, and the customer is listed as lost.
+`copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished` is expected to fail. A restored copy is also
 erased if the newest home has not yet found its loss; that home then lists the customer.

@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered destination has lost an arrival. An earlier home is then restored from a copy that has the records. */
 class LostArrivalRecoveryTest {
@@ -86,6 +87,45 @@ class LostArrivalRecoveryTest {
             assertThat(getHint(script, US)).isEqualTo("br");
             assertThat(getHint(script, EU)).isIn("us", "br");
         });
+    }
+
+    @Test
+    void copyIsListedAsLostWhileMoveFromThirdJurisdictionIsUnfinished() {
+        FaultScript.run(script -> {
+            recoverDuringUnfinishedMove(script);
+
+            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers)
+                    .containsOnly(script.customer.digest().toString());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A claim cannot transfer the wait for a third jurisdiction's disks",
+            withExceptions = AssertionError.class)
+    void copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished() {
+        FaultScript.run(script -> {
+            recoverDuringUnfinishedMove(script);
+
+            assertThat(getHint(script, US)).isEqualTo("eu");
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    private static void recoverDuringUnfinishedMove(FaultScript script) {
+        List<SimulatedDisk.Snapshot> issuerSnapshots = takeSnapshots(script, EU);
+        List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+        script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+        script.getNode(BR, 2).holdDown(true);
+        script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_ERASING);
+        for (int jurisdiction : List.of(US, EU)) {
+            Runnable endLoss = restoreSnapshots(
+                    script, jurisdiction, jurisdiction == US ? destinationSnapshots : issuerSnapshots, true);
+            script.cluster.getRecoveryOperator(jurisdiction).start();
+            script.runForMillis(15_000);
+            endLoss.run();
+        }
+        script.getNode(BR, 2).release();
     }
 
     private static MoveId moveAndLoseArrival(FaultScript script, int source) {

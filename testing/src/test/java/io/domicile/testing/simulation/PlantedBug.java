@@ -168,7 +168,7 @@ enum PlantedBug {
             Invariant.RECOVERY),
     RECOVERY_IGNORES_OTHER_JURISDICTIONS(
             "core.recovery.Reconciliation",
-            "reconcileCustomer(digest, complete.getRecords(digest),",
+            "reconcileCustomer(digest, records,",
             "reconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
     RECOVERY_REPEATS_VERSIONS(

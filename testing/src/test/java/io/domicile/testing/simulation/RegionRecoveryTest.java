@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,39 +210,55 @@ class RegionRecoveryTest {
     /** The source's restored state has the move as undecided, or not at all. Only the destination knows its outcome. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void restoredSourceFinishesMoveWhoseDestinationLostTheCustomer(boolean sourceKnowsMove) {
+    void restoredSourceFinishesMoveWhoseDestinationErasedTheLostCustomer(boolean sourceKnowsMove) {
         FaultScript.run(script -> {
-            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
-            List<SimulatedDisk.Snapshot> snapshotsBeforeMove = takeSnapshots(script);
-            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
-            int attempt = script.startMove(EU, US);
-            List<SimulatedDisk.Snapshot> snapshots = sourceKnowsMove ? takeSnapshots(script) : snapshotsBeforeMove;
-            script.getNode(EU, 2).holdDown(true);
-            script.healLinks();
-            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            AtomicInteger erasureAttempt = new AtomicInteger();
 
-            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
-            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
-            operator.start();
-            script.runForMillis(OBSERVATION_MILLIS);
-            assertThat(operator.lostCustomers)
-                    .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
-            Runnable endSourceLoss = restoreSnapshots(script, snapshots, true);
-            script.getNode(EU, 2).release();
-            script.recoverJurisdiction(EU, endSourceLoss);
-            endDestinationLoss.run();
+            int attempt = loseUnfinishedMoveAtBothEnds(
+                    script, sourceKnowsMove, () -> erasureAttempt.set(startErasure(script, US)));
 
-            Response erasure = script.call(
-                    US,
-                    script.customer
-                            .createRequest()
-                            .setStartMove(StartMove.getDefaultInstance())
-                            .build());
-            script.waitForMoveReport(
-                    US, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            script.waitForMoveReport(US, erasureAttempt.get(), MoveState.MOVE_STATE_DONE);
             assertThat(script.cluster.nodes).noneMatch(node -> node.getDevice().containsMarker(script.customer));
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredSourceServesCustomerWhoseUnfinishedMoveBothEndsLost(boolean sourceKnowsMove) {
+        FaultScript.run(script -> {
+            loseUnfinishedMoveAtBothEnds(script, sourceKnowsMove, () -> {});
+
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.waitForMoveReport(US, startErasure(script, US), MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.nodes).noneMatch(node -> node.getDevice().containsMarker(script.customer));
+        });
+    }
+
+    /** Recovers the destination and then the source. Returns the attempt of the move. */
+    private static int loseUnfinishedMoveAtBothEnds(
+            FaultScript script, boolean sourceKnowsMove, Runnable betweenRecoveries) {
+        List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+        List<SimulatedDisk.Snapshot> snapshotsBeforeMove = takeSnapshots(script);
+        script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+        int attempt = script.startMove(EU, US);
+        List<SimulatedDisk.Snapshot> snapshots = sourceKnowsMove ? takeSnapshots(script) : snapshotsBeforeMove;
+        script.getNode(EU, 2).holdDown(true);
+        script.healLinks();
+        script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+
+        Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+        RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+        operator.start();
+        script.runForMillis(OBSERVATION_MILLIS);
+        assertThat(operator.lostCustomers).containsExactly(new MoveId(script.customer.digest(), attempt).toString());
+        betweenRecoveries.run();
+        Runnable endSourceLoss = restoreSnapshots(script, snapshots, true);
+        script.getNode(EU, 2).release();
+        script.recoverJurisdiction(EU, endSourceLoss);
+        endDestinationLoss.run();
+        return attempt;
     }
 
     @Test
