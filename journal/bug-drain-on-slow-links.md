@@ -33,3 +33,16 @@ priority among one shard's connections was rejected, because other shards and th
 at 72 and 70%, and failed at 68%: the backlog after a merge kept 4 MiB in flight. On a slow link it now has one chunk in flight.
 
 **Cost.** A drain or a catch-up on a loaded, slow link gets only the bandwidth that the writes leave.
+
+## Heartbeats used up the rest of the link
+
+After unrelated changes, 3 writes failed at 70%. The first guess was that the pause came too late. But a trace showed a growing queue
+between two nodes that exchanged no copy. The test scales values and links by 32, and not heartbeats. At 70% without any drain, that
+latency grew too, once heartbeats rose from about 190 to 214 bytes: indexes above 127 take a second byte, and a follower that lagged
+because of the queue got a redundant index in each claim, which kept the queue. The simulator amplifies this. It gives each busy
+connection a whole share of a 10 ms step, here 195 bytes, however little that uses.
+
+**Fix.** Claims and their replies carry the redundant and the applied index only on request, which a follower makes while it merges or has
+detached changes. The replicated index is an offset from the commit index. Sampled heartbeats now have at most 184 bytes, also on a congested link.
+
+**Cost.** Claims have other fields, within version 4 of the node connections. A merging follower gets its first redundant index up to three heartbeats later.

@@ -23,6 +23,8 @@ final class CopyPriority {
     }
 
     static WorkClass selectMergeClass(Partition partition, RemoteReplica peer) {
-        return partition.getReplicas().hasHealthyReplicaBesides(peer) ? WorkClass.CATCH_UP : WorkClass.QUORUM_RECOVERY;
+        boolean hasQuorum = partition.getGroups().stream()
+                .allMatch(group -> partition.getReplicas().hasQuorumWithout(peer, group.getMembership()));
+        return hasQuorum ? WorkClass.CATCH_UP : WorkClass.QUORUM_RECOVERY;
     }
 }

@@ -197,7 +197,8 @@ final class CopySender {
     private boolean isPaused() {
         return !isSendingChangedKeys()
                 && clock.getRecentMillis() - lastChunkMillis < MAX_PAUSE_MILLIS
-                && partition.getReplicas().mustPauseCatchUp(peer);
+                && partition.getGroups().stream()
+                        .allMatch(group -> partition.getReplicas().mustPauseCatchUp(peer, group.getMembership()));
     }
 
     private boolean isSendingChangedKeys() {

@@ -9,6 +9,7 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 
 /** Carries the messages of one Raft group over the shard's peer sessions. */
@@ -96,7 +97,7 @@ final class GroupTransport implements Transport {
     }
 
     @Override
-    public boolean mustPauseCatchUp(Replica replica) {
-        return replicas.mustPauseCatchUp(replicas.resolve(replica));
+    public boolean mustPauseCatchUp(Replica replica, Membership membership) {
+        return replicas.mustPauseCatchUp(replicas.resolve(replica), membership);
     }
 }

@@ -1,6 +1,7 @@
 package io.domicile.core.peer;
 
 import io.domicile.core.raft.GroupRestart;
+import io.domicile.core.raft.Quorums;
 import io.domicile.core.raft.ReplicaDirectory;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -10,6 +11,7 @@ import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.RecoveryPlan;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +59,20 @@ public final class ReplicaSet implements ReplicaDirectory {
         return partition;
     }
 
-    public boolean hasHealthyReplicaBesides(RemoteReplica excluded) {
+    /** Returns whether this replica and the healthy voters of {@code membership} need no vote of {@code excluded}. */
+    public boolean hasQuorumWithout(RemoteReplica excluded, Membership membership) {
+        if (membership.getVotersCount() == 0) {
+            // An empty replica knows no voters yet.
+            return hasHealthyReplica(replicaId -> replicaId != excluded.id());
+        }
+        IntPredicate isAvailable = voterId -> voterId == localId
+                || (voterId != excluded.id() && hasHealthyReplica(replicaId -> replicaId == voterId));
+        return Quorums.computeQuorumValue(membership, voterId -> isAvailable.test(voterId) ? 1 : 0) == 1;
+    }
+
+    private boolean hasHealthyReplica(IntPredicate idFilter) {
         for (RemoteReplica other : getListedOthers()) {
-            if (other.id() != excluded.id() && other.peer().isHealthy()) {
+            if (idFilter.test(other.id()) && other.peer().isHealthy()) {
                 return true;
             }
         }
@@ -67,11 +80,11 @@ public final class ReplicaSet implements ReplicaDirectory {
     }
 
     /** Returns whether replication waits on the link to the region of {@code target}, which no quorum needs. */
-    public boolean mustPauseCatchUp(RemoteReplica target) {
+    public boolean mustPauseCatchUp(RemoteReplica target, Membership membership) {
         for (RemoteReplica other : getListedOthers()) {
             if (other.peer().getRegion() == target.peer().getRegion()
                     && other.peer().hasReplicationBacklog()) {
-                return hasHealthyReplicaBesides(target);
+                return hasQuorumWithout(target, membership);
             }
         }
         return false;

@@ -105,13 +105,15 @@ final class Follower {
             support.supportLeader(from);
             claimSession = transport.getSession(from);
             claimRound = round;
-            replicatedIndex = claim.getReplicatedIndex();
+            replicatedIndex = claim.getCommitIndex() + claim.getReplicatedOffset();
             redundantIndex = Math.max(redundantIndex, Math.min(claim.getRedundantIndex(), claim.getCommitIndex()));
             caughtUp = claim.getCaughtUp();
             state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
             committer.commitEntries(Math.min(claim.getCommitIndex(), log.getLastIndex()), 0);
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
-            reply.setAppliedIndex(state.isRecovering() ? 0 : committer.getEffectiveIndex());
+            reply.setAppliedIndex(
+                    claim.getNeedsAppliedIndex() && !state.isRecovering() ? committer.getEffectiveIndex() : 0);
+            reply.setNeedsRedundantIndex(mayDetachEntries());
             if (!caughtUp) {
                 int rateFactor = stateMachine.getBacklogRateFactor();
                 reply.setBacklogDeferred(rateFactor == 0).setBacklogRateFactor(rateFactor);
@@ -161,9 +163,7 @@ final class Follower {
             return;
         }
         boolean isBacklog = append.getCommitIndex() - log.getCommitIndex() > settings.backlogEntryCount();
-        if ((stateMachine.isMerging() || stateMachine.hasDetachedEntries())
-                && !state.isRecovering()
-                && exceedsHeldLimit()) {
+        if (mayDetachEntries() && exceedsHeldLimit()) {
             stateMachine.detachHeldEntries(redundantIndex);
         }
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
@@ -237,7 +237,13 @@ final class Follower {
      * the whole limit of the shard, and keeps a fraction of it when other groups have used it up.
      */
     boolean isBlockedByMerge() {
-        return stateMachine.isMerging() && exceedsHeldLimit();
+        // The copy of a customer can outlast the merge. In a recovery, only later entries may be able to close its gap.
+        boolean awaitsCopy = stateMachine.hasDetachedEntries() && !state.isRecovering() && !log.isReconciling();
+        return (stateMachine.isMerging() || awaitsCopy) && exceedsHeldLimit();
+    }
+
+    private boolean mayDetachEntries() {
+        return (stateMachine.isMerging() || stateMachine.hasDetachedEntries()) && !state.isRecovering();
     }
 
     private boolean exceedsHeldLimit() {

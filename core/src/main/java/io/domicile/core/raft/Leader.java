@@ -205,21 +205,24 @@ public final class Leader {
     /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
     public void addClaim(int nodeId, Heartbeat.Builder heartbeat) {
         claimed = true;
+        boolean needsAppliedIndex = replicators.getAll().stream().anyMatch(Replicator::needsRedundantIndex);
         state.setSyncDelayMillis(SyncDelays.computeLeaderDelayMillis(replicators.getAll()));
         for (Replicator replicator : replicators.getAll()) {
             if (replicator.getReplica().nodeId() == nodeId) {
                 int slackMillis =
                         SyncDelays.computeFollowerDelayMillis(replicator, replicators.getAll(), state.getMembership());
                 replicator.setSlackMillis(slackMillis);
+                long commitIndex = Math.min(log.getCommitIndex(), replicator.getMatchIndex());
                 heartbeat.addClaims(Claim.newBuilder()
                         .setPartition(identity.partition())
                         .setHome(identity.home())
                         .setFromReplicaId(identity.getReplicaId())
                         .setToReplicaId(replicator.getReplica().id())
                         .setTerm(term)
-                        .setCommitIndex(Math.min(log.getCommitIndex(), replicator.getMatchIndex()))
-                        .setReplicatedIndex(getReplicatedIndex())
-                        .setRedundantIndex(replicator.isReadyFor(0) ? 0 : computeRedundantIndex(replicator))
+                        .setCommitIndex(commitIndex)
+                        .setReplicatedOffset(getReplicatedIndex() - commitIndex)
+                        .setRedundantIndex(replicator.needsRedundantIndex() ? computeRedundantIndex(replicator) : 0)
+                        .setNeedsAppliedIndex(needsAppliedIndex)
                         .setSyncDelayMillis(slackMillis)
                         .setCaughtUp(replicator.isCaughtUp()));
             }

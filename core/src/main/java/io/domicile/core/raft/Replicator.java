@@ -63,6 +63,7 @@ final class Replicator {
 
     private long lastHintIndex = -1;
     private long appliedIndex;
+    private boolean needsRedundantIndex;
 
     /** The last index at the previous grant of the pacer. */
     private long pacedLastIndex;
@@ -152,6 +153,10 @@ final class Replicator {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    boolean needsRedundantIndex() {
+        return needsRedundantIndex;
     }
 
     long getBacklogMillis() {
@@ -267,6 +272,7 @@ final class Replicator {
         returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
         appliedIndex = reply.getAppliedIndex();
+        needsRedundantIndex = reply.getNeedsRedundantIndex();
         healthySinceMillis =
                 transport.isHealthy(replica) ? Math.min(healthySinceMillis, clock.getNowMillis()) : NOT_READY;
         boolean ready = reply.getReady() && transport.isHealthy(replica);
@@ -390,7 +396,7 @@ final class Replicator {
             if (!isLarge && isLargeEntryInFlight()) {
                 break;
             }
-            if (isLarge && isLagging() && transport.mustPauseCatchUp(replica)) {
+            if (isLarge && isLagging() && transport.mustPauseCatchUp(replica, log.getLastMembership())) {
                 retainUntilMillis = clock.getRecentMillis() + RETENTION_MILLIS;
                 break;
             }

@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 
 /**
@@ -47,5 +48,5 @@ public interface Transport {
     long getSlowSyncMillis(Replica replica);
 
     /** Returns whether a backlog for {@code replica} must leave a slow link to the messages of other groups. */
-    boolean mustPauseCatchUp(Replica replica);
+    boolean mustPauseCatchUp(Replica replica, Membership membership);
 }

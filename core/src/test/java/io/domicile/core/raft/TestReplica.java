@@ -292,7 +292,7 @@ final class TestReplica
     }
 
     @Override
-    public boolean mustPauseCatchUp(Replica replica) {
+    public boolean mustPauseCatchUp(Replica replica, Membership membership) {
         return false;
     }
 

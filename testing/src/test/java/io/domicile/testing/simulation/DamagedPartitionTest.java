@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.client.ShardReport;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -12,6 +14,8 @@ import io.domicile.server.admin.JurisdictionHealth;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One customer is damaged on {@code eu-1}, while {@code eu-2} is down and {@code eu-3} needs a copy of it. */
 class DamagedPartitionTest {
@@ -23,6 +27,74 @@ class DamagedPartitionTest {
             assertThat(response.hasTransaction())
                     .as(response.getFailure().getDetail())
                     .isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void acceptsWritesOfAnotherCustomerBesideALearner(int learnerRegion) {
+        FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
+            Response response = writeBesideDamagedCustomer(script, () -> {
+                DrainTest.startDrain(script, learnerRegion);
+                script.waitUntil(() -> {
+                    Topology topology = script.cluster.maps.getTopology();
+                    int partition = topology.getPartition(script.customer.digest());
+                    return script.cluster.listNodes(EU).stream()
+                                    .filter(node -> node.machine.region == learnerRegion && node.isRunning())
+                                    .filter(node -> script.listGroups(node).stream()
+                                            .anyMatch(group -> group.getPartition() == partition))
+                                    .count()
+                            == 2;
+                });
+            });
+
+            assertThat(response.hasTransaction())
+                    .as(response.getFailure().getDetail())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void copyOfASkippedCustomerHoldsBoundedChanges() {
+        int valueBytes = 420;
+        ShardSettings settings = FaultScript.createSettings(valueBytes).withBufferBytes(50_000, 5_000);
+        FaultScript.run(settings, script -> {
+            SimulatedNode damaged = script.getNode(EU, 0);
+            SimulatedNode lagging = script.getNode(EU, 2);
+            Request.Builder rehome = script.createRehome(1).toBuilder();
+            rehome.getRehomeBuilder().setPinned(true);
+            script.call(EU, rehome.build());
+            lagging.holdDown(true);
+            for (int index = 0; index < 300; index++) {
+                script.write(EU, "document/" + index, "v".repeat(10 * valueBytes));
+            }
+            script.runForMillis(3_000);
+            script.getNode(EU, 1).holdDown(true);
+            damaged.holdDown(true);
+            damaged.getDevice().corruptRecords(script.customer);
+            damaged.release();
+            lagging.release();
+            script.runForMillis(20_000);
+            assertThat(script.getCounter(lagging, "merges_finished")).isPositive();
+            long copiedCount = script.getCounter(lagging, "customers_copied");
+            script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
+                    60_000, (from, to) -> from.jurisdiction == EU && to == lagging.machine));
+            script.getNode(EU, 1).release();
+            script.runForMillis(5_000);
+            damaged.holdDown(true);
+
+            int writeCount = 0;
+            while (writeCount < 50
+                    && script.call(EU, script.createPut("key", "v".repeat(valueBytes)))
+                            .hasTransaction()) {
+                writeCount++;
+            }
+
+            assertThat(script.getCounter(lagging, "customers_copied")).isEqualTo(copiedCount);
+            assertThat(script.getCounter(lagging, "entries_held") * valueBytes)
+                    .isBetween(1L, 2 * settings.retainedLogBytes());
+            script.waitUntil(
+                    () -> script.call(EU, script.createPut("key", "last")).hasTransaction());
         });
     }
 
@@ -100,6 +172,10 @@ class DamagedPartitionTest {
     }
 
     private static Response writeBesideDamagedCustomer(FaultScript script) {
+        return writeBesideDamagedCustomer(script, () -> {});
+    }
+
+    private static Response writeBesideDamagedCustomer(FaultScript script, Runnable beforeDamage) {
         Request write = createNeighborWrite(script, 0);
         assertThat(script.await(script.startUnrecordedCall(write)).hasTransaction())
                 .isTrue();
@@ -109,6 +185,7 @@ class DamagedPartitionTest {
             script.write(EU, "large", "v".repeat(2_600));
             script.runForMillis(3_000);
         }
+        beforeDamage.run();
         script.getNode(EU, 1).holdDown(true);
         damaged.holdDown(true);
         damaged.getDevice().corruptRecords(script.customer);

@@ -117,7 +117,7 @@ class DrainTest {
         return script.startUnrecordedCall(write.build());
     }
 
-    private static SimulatedNode startDrain(FaultScript script, int region) {
+    static SimulatedNode startDrain(FaultScript script, int region) {
         SimulatedNode node = script.getNode(EU, region);
         Machine spare = script.cluster.listSpares(EU).stream()
                 .filter(machine -> machine.region == region)
