@@ -20,6 +20,8 @@ would not do, since that jurisdiction can have lost its volumes too. The other t
 
 A model that tested this showed that the witnesses of one node sufficed, even on empty disks, while the only one that remembered was
 down. Now the witnesses of all three nodes must answer, and none may name a disk.
+That first included the node's present disk, which they name once its first partition is founded, so the other partitions could stay empty for ever.
+Four seeds of `SimulationTest` showed it. The present disk is now ignored while it has state.
 
 **Limit.** If every jurisdiction has lost its volumes, or there is only one, nothing is left that remembers the first start. The files
 and messages are then those of a new cluster, so no fix is possible.

@@ -343,8 +343,10 @@ final class ShardComponents {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 
+    /** The witnesses name the present disk as soon as its first partition is founded, which can precede the others. */
     private boolean isConfirmedAsNew() {
         return session.isConfirmedByWitnesses()
-                && witnesses.getWitnessedDiskIds().isEmpty();
+                && witnesses.getWitnessedDiskIds().stream()
+                        .allMatch(diskId -> diskId == localShard.getDiskId() && hasReplicatedState());
     }
 }
