@@ -1,4 +1,4 @@
-# A move was done while a disk from after the copies held the customer (partly open)
+# A move was done while a disk from after the copies held the customer
 
 **Found by** a model that fixed the [same bug for added nodes](bug-recovery-forgets-added-disk.md).
 
@@ -8,16 +8,21 @@ their receipts omitted that disk.
 **Cause.** No surviving holder set named the disk, and the node got no placeholder, since an earlier disk was known.
 
 **Fix.** A witness's reply lists the reporter's disks, and each shard passes them on in its status. `LostDisks` adds those on which no node
-runs. A node that has lost state, and whose witnesses have named no disk within about 10 s, gets a placeholder.
+runs. The command waits about 10 s for the witnesses.
 Asking in the survey of incarnations was rejected: with several nodes per region, that does not reach the witnesses.
 
-**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForLostReplacementDisk*` and `nodeGetsNoPlaceholderIfItsWitnessesAnswerLate`.
+**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForLostReplacementDisk*` and `nodeGetsNoPlaceholderBesideIntactRegion`.
 The first version of the test failed with the fix too: its
 helper retired the lost disk when it installed an empty one.
 
 **Cost.** 8 bytes per disk in each reply. The operator must retire again the disks that were retired in the lost time.
 
-**Open.** The disk stays unknown in a deployment of one jurisdiction, and if the witnesses that answer never saw it or were restored too
-(`moveWaitsForLostReplacementDiskThatNoWitnessHasSeen`, expected to fail). The surviving state is then the same as without that disk.
-The only remedy is a placeholder for every node in every recovery. We did not take it: after a plain restore, no erasure would finish until
-an operator had attested the destruction of disks that never existed.
+**Second fix.** The disk stayed unknown in a deployment of one jurisdiction, if its node was removed, and if the witnesses never saw it or were
+restored too (`moveWaitsForLostReplacementDiskThatNoWitnessHasSeen`). The surviving state is then the same as without that disk, so only the operator can know.
+We first rejected a placeholder for its cost, but a false receipt is worse. Every node without intact replicas now gets one, unless it is its
+region's only node and another region is intact: that region has acknowledged each of its disks.
+
+A placeholder that an earlier recovery had retired also counted for the next one. Each now gets an id that is not retired
+(`placeholderOfEarlierRecoveryDoesNotCoverLaterDisk`).
+
+After a restore of all regions, moves and erasures wait for one `disk retire` per node. `region recover` prints the commands.

@@ -17,6 +17,7 @@ import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.time.Duration;
@@ -55,6 +56,7 @@ final class RegionRecovery {
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      * @param customersWithGaps the digests of customers who have lost earlier writes and kept later ones
      * @param rolledBackCustomers the digests of customers who are served from their newest intact copy
+     * @param disksToRetire the disks for whose retirement moves and erasures wait
      */
     record Result(
             String jurisdiction,
@@ -70,7 +72,8 @@ final class RegionRecovery {
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
             List<String> customersWithGaps,
-            List<String> rolledBackCustomers) {
+            List<String> rolledBackCustomers,
+            List<DiskState> disksToRetire) {
         String formatText() {
             if (preview) {
                 return possibleLoss + "\nNothing was changed; to proceed, add --accept-data-loss.";
@@ -98,6 +101,12 @@ final class RegionRecovery {
                     + " correct its records, and run 'customer restore'."));
             rolledBackCustomers.forEach(digest -> lines.add("Rolled back: customer " + digest
                     + " is served from its newest intact copy, which lacks its latest changes."));
+            if (!disksToRetire.isEmpty()) {
+                lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
+                        + " stands for every disk of its node except the present one, such as a disk that was installed"
+                        + " after the copies. Run each command once those disks are destroyed, or if there were none:");
+                disksToRetire.forEach(disk -> lines.add("  domicile disk retire " + disk.node() + " " + disk.diskId()));
+            }
             return String.join("\n", lines);
         }
     }
@@ -141,7 +150,8 @@ final class RegionRecovery {
                 listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
                 run.listCustomersWithGaps(),
-                run.listRolledBackCustomers());
+                run.listRolledBackCustomers(),
+                DiskState.listDisksToRetire(router.getTopology(), answers));
     }
 
     private Result previewOrRecover(boolean acceptsDataLoss, RecoveryEvidence evidence) {
@@ -159,6 +169,7 @@ final class RegionRecovery {
                     0,
                     0,
                     0,
+                    List.of(),
                     List.of(),
                     List.of(),
                     List.of(),
@@ -206,6 +217,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of());
         }
         console.printProgress(possibleLoss);
@@ -237,7 +249,8 @@ final class RegionRecovery {
                 listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
                 procedure.listCustomersWithGaps(),
-                procedure.listRolledBackCustomers());
+                procedure.listRolledBackCustomers(),
+                DiskState.listDisksToRetire(router.getTopology(), fetchReports(router.getClient(jurisdiction))));
     }
 
     private static List<String> listUncertainErasures(RecoveryEvidence evidence) {

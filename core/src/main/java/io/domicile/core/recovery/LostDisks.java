@@ -6,9 +6,11 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -18,16 +20,13 @@ import java.util.stream.Collectors;
  * have moved any partition to any node, so erasures must wait until an operator has retired these disks.
  */
 final class LostDisks {
-    /** Stands for the unknown disks of a node. No disk has this id. */
-    private static final long PLACEHOLDER_DISK_ID = 0;
-
     private LostDisks() {}
 
     /**
-     * Lists the known disks on which no node runs, and one placeholder for each node of which no disk is known. With
-     * {@code hasWitnesses}, a node that has lost state also gets one unless a witness has named its disks.
+     * Lists the known disks on which no node runs, and one placeholder for each node that may have had an unknown disk. A
+     * witness cannot rule that out, since a disk can receive data before any witness has seen it.
      */
-    static List<Holder> listLostDisks(Topology.Jurisdiction map, List<Report> reports, boolean hasWitnesses) {
+    static List<Holder> listLostDisks(Topology.Jurisdiction map, List<Report> reports) {
         Map<Integer, Long> currentDiskIds = new HashMap<>();
         reports.forEach(
                 report -> currentDiskIds.put(report.nodeId(), report.status().getDiskId()));
@@ -42,15 +41,13 @@ final class LostDisks {
                     .filter(report -> report.nodeId() == node.id())
                     .toList();
             Map<Long, Holder> disksById = new TreeMap<>();
-            if (holders.containsKey(node.id()) || releasedDisks.containsKey(node.id())) {
-                nodeReports.stream()
-                        .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
-                        .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
-                if (hasWitnesses && disksById.isEmpty() && nodeReports.stream().anyMatch(Report::isRecovering)) {
-                    disksById.put(PLACEHOLDER_DISK_ID, createHolder(node, PLACEHOLDER_DISK_ID));
-                }
-            } else {
-                disksById.put(PLACEHOLDER_DISK_ID, createHolder(node, PLACEHOLDER_DISK_ID));
+            nodeReports.stream()
+                    .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
+                    .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
+            boolean hasKnownDisk = holders.containsKey(node.id()) || releasedDisks.containsKey(node.id());
+            if (!hasKnownDisk || !(isIntact(node, reports) || hasIntactPeer(node, map, reports))) {
+                long diskId = selectPlaceholderId(holders.getOrDefault(node.id(), List.of()));
+                disksById.put(diskId, createHolder(node, diskId));
             }
             if (node.state() != Topology.NodeState.REMOVED) {
                 releasedDisks.getOrDefault(node.id(), List.of()).forEach(disk -> disksById.put(disk.getDiskId(), disk));
@@ -63,6 +60,45 @@ final class LostDisks {
                     .forEach(lostDisks::add);
         }
         return lostDisks;
+    }
+
+    /** Returns whether some node with a known disk has lost state, and no witness has named its disks yet. */
+    static boolean lacksWitness(List<Report> reports) {
+        Set<Integer> nodeIds =
+                new HashSet<>(groupByNode(reports, LostDisks::listKnownDisks).keySet());
+        nodeIds.addAll(groupByNode(reports, status -> status.getRecovery().getReleasedDisksList())
+                .keySet());
+        reports.stream()
+                .filter(report -> report.status().getRecovery().getWitnessedDiskIdsCount() > 0)
+                .forEach(report -> nodeIds.remove(report.nodeId()));
+        return reports.stream().anyMatch(report -> report.isRecovering() && nodeIds.contains(report.nodeId()));
+    }
+
+    /** Only a replica shows that a disk is trusted, so a node without one does not count. */
+    private static boolean isIntact(Topology.Node node, List<Report> reports) {
+        List<Report> nodeReports =
+                reports.stream().filter(report -> report.nodeId() == node.id()).toList();
+        return nodeReports.stream().anyMatch(Report::hasState)
+                && nodeReports.stream().noneMatch(Report::isRecovering);
+    }
+
+    /**
+     * Returns whether the holder sets of an intact region have every disk of {@code node}. A disk of a region's only node
+     * becomes a holder with the acknowledgements of both other regions. With a second node, one of them is enough.
+     */
+    private static boolean hasIntactPeer(Topology.Node node, Topology.Jurisdiction map, List<Report> reports) {
+        return map.regions().stream().anyMatch(region -> region.nodes().equals(List.of(node)))
+                && map.regions().stream()
+                        .anyMatch(region -> region.nodes().stream().allMatch(peer -> isIntact(peer, reports)));
+    }
+
+    /** Counts down from 0, since disk ids are positive. A retired placeholder does not cover the disks that came after it. */
+    private static long selectPlaceholderId(List<Holder> nodeHolders) {
+        return nodeHolders.stream()
+                .filter(holder -> holder.getRetired() && holder.getDiskId() <= 0)
+                .mapToLong(holder -> holder.getDiskId() - 1)
+                .min()
+                .orElse(0);
     }
 
     private static Holder createHolder(Topology.Node node, long diskId) {

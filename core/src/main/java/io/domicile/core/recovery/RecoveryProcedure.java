@@ -179,12 +179,12 @@ public final class RecoveryProcedure {
                     || !planned.stream().allMatch(PartitionSurvey::hasQuorumOfParticipants)) {
                 return ForcedRebuild.getDefaultInstance();
             }
-            lostDisks = LostDisks.listLostDisks(
-                    map, reports, topology.jurisdictions().size() > 1);
-            boolean lacksWitness = !lostDisks.equals(LostDisks.listLostDisks(map, reports, false));
-            if (lacksWitness && witnessPollCount++ < MAX_WITNESS_POLL_COUNT) {
+            if (topology.jurisdictions().size() > 1
+                    && LostDisks.lacksWitness(reports)
+                    && witnessPollCount++ < MAX_WITNESS_POLL_COUNT) {
                 return null;
             }
+            lostDisks = LostDisks.listLostDisks(map, reports);
             int nextIncarnation = selectIncarnation(statuses);
             if (topology.jurisdictions().stream()
                     .filter(each -> MapRanges.hasPlausibleVersion(each, nextIncarnation - 1))

@@ -209,6 +209,15 @@ class RepairIT {
             assertThat(brazil.sendRequest("GET", customer + "/records/balance").getField("code"))
                     .isEqualTo("customer_not_found");
         }
+        assertThat(result.required("disks_to_retire").findValuesAsText("node")).contains("br-1-0", "br-2-0", "br-3-0");
+        for (JsonNode disk : result.required("disks_to_retire")) {
+            CLUSTER.runCommand(
+                            "disk",
+                            "retire",
+                            disk.required("node").asText(),
+                            disk.required("disk_id").asText())
+                    .requireSuccess();
+        }
         assertThat(eraseCustomer("eu:arrived")).contains("\"done\"");
         assertThat(CLUSTER.findMarkers("br")).doesNotContain(departed, erased);
     }

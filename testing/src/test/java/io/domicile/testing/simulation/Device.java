@@ -5,6 +5,8 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -42,11 +44,8 @@ final class Device {
     /** An operator has attested that the disk is destroyed. */
     boolean retired;
 
-    /** The disk id under which an operator has attested that all former disks of this node are destroyed, or null. */
-    Long retiredPlaceholderId;
-
-    /** The disk was already destroyed when an operator retired {@link #retiredPlaceholderId}. */
-    boolean isCoveredByPlaceholder;
+    /** The placeholders that an operator has retired since this disk was destroyed. */
+    final Set<Long> coveringPlaceholderIds = new TreeSet<>();
 
     /** The shards whose store files a fault has replaced, until a start finds their store undamaged. */
     final BitSet incompleteStores = new BitSet();

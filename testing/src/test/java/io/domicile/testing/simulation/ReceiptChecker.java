@@ -14,7 +14,6 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Checks that a receipt accounts for every disk of the source that held the customer when the move committed. */
 final class ReceiptChecker implements PlacementTracker.MoveListener {
@@ -52,8 +51,7 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
             for (Device device : holdersByMove.get(move)) {
                 require(
                         receipt.getHoldersList().stream()
-                                .anyMatch(holder -> isSameDisk(holder, device)
-                                        || (device.isCoveredByPlaceholder && isPlaceholder(holder, device))),
+                                .anyMatch(holder -> isSameDisk(holder, device) || isPlaceholder(holder, device)),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
             }
@@ -116,6 +114,6 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
     private static boolean isPlaceholder(ReceiptHolder holder, Device device) {
         return holder.getRetired()
                 && holder.getNode().equals(device.machine.name)
-                && Objects.equals(device.retiredPlaceholderId, holder.getDiskId());
+                && device.coveringPlaceholderIds.contains(holder.getDiskId());
     }
 }

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses of state while the map and the logs name different replicas. */
 class RecoveryAfterNodeChangeTest {
@@ -226,7 +225,8 @@ class RecoveryAfterNodeChangeTest {
 
             assertThat(node.findShard(0).getStatus().getRecovery().getPlans(0).getLostDisksList())
                     .map(Holder::getNodeId)
-                    .containsExactly(node.nodeId);
+                    .containsExactlyElementsOf(
+                            firstNodes.stream().map(each -> each.nodeId).toList());
         });
     }
 
@@ -247,26 +247,26 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No surviving state names a disk that no witness has seen",
-            withExceptions = AssertionError.class)
     void moveWaitsForLostReplacementDiskThatNoWitnessHasSeen() {
+        runScript(this::loseUnwitnessedDiskAndRequireWait);
+    }
+
+    @Test
+    void placeholderOfEarlierRecoveryDoesNotCoverLaterDisk() {
         runScript(() -> {
-            cutLinksToWitnesses();
-            loseReplacementDiskAndRequireWait(firstNodes, () -> {
-                // The network would retransmit the last reports of the lost disk.
-                script.runForMillis(OBSERVATION_MILLIS);
-                script.healLinks();
-            });
+            script.recoverJurisdiction(EU, restoreCopies(takeCopies(firstNodes), List.of()));
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            loseUnwitnessedDiskAndRequireWait();
         });
     }
 
     @Test
-    void nodeGetsNoPlaceholderIfItsWitnessesAnswerLate() {
+    void nodeGetsNoPlaceholderBesideIntactRegion() {
         runScript(() -> {
-            List<Copy> copies = takeCopies(firstNodes);
+            List<Copy> copies = takeCopies(firstNodes.subList(0, 2));
             cutLinksToWitnesses();
-            Runnable endLoss = restoreCopies(copies, List.of());
+            Runnable endLoss = restoreCopies(copies, List.of(firstNodes.getLast()));
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
             operator.start();
             script.runForMillis(3_000);
@@ -632,6 +632,15 @@ class RecoveryAfterNodeChangeTest {
     private void cutLinksToWitnesses() {
         List<Machine> witnesses = List.of(script.getNode(US, 0).machine, script.getNode(BR, 1).machine);
         script.cutLinks((from, to) -> from == firstNodes.getFirst().machine && witnesses.contains(to));
+    }
+
+    private void loseUnwitnessedDiskAndRequireWait() {
+        cutLinksToWitnesses();
+        loseReplacementDiskAndRequireWait(firstNodes, () -> {
+            // The network would retransmit the last reports of the lost disk.
+            script.runForMillis(OBSERVATION_MILLIS);
+            script.healLinks();
+        });
     }
 
     /** Gives the first node a new disk after the copies, and loses that disk without destroying it. */

@@ -116,7 +116,7 @@ final class RecoveryOperator {
             // commit the removal of a dead node that was started for it.
             owner.listDevices().forEach(device -> device.retired = true);
         }
-        if (holder.getDiskId() != 0) {
+        if (holder.getDiskId() > 0) {
             return owner.listDevices().stream()
                     .anyMatch(device -> device.retired && device.diskId == holder.getDiskId());
         }
@@ -126,8 +126,9 @@ final class RecoveryOperator {
                         || (device == owner.getDevice() && cluster.nodes.contains(owner)));
         if (areAllDestroyed) {
             for (Device device : owner.listDevices()) {
-                device.retiredPlaceholderId = holder.getDiskId();
-                device.isCoveredByPlaceholder = device.retired;
+                if (device.retired) {
+                    device.coveringPlaceholderIds.add(holder.getDiskId());
+                }
             }
         }
         return areAllDestroyed;
