@@ -181,6 +181,9 @@ public final class DataDirectory implements AutoCloseable {
                 }
                 Set<Integer> replacedStoreIndexes =
                         untrusted ? Set.of() : findReplacedStores(lock.directory, stamp, marker);
+                if (!untrusted) {
+                    requireUnchangedStores(lock.directory, label, replacedStoreIndexes);
+                }
                 createLayout(lock.directory, label);
                 DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
                 directory.unverified = unverified;
@@ -358,6 +361,29 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         return shardIndexes;
+    }
+
+    /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
+    private static void requireUnchangedStores(Path directory, DiskLabel label, Set<Integer> replacedStoreIndexes)
+            throws IOException {
+        for (LogDirectory log : label.listLogDirectories(directory)) {
+            // Reading runs no background work, so neither callback is used.
+            if (!PathChecks.isPresent(log.path())
+                    || !SharedLog.hasEarlierFormat(
+                            new FileDisk(log.path(), Runnable::run, _ -> {}), LogSettings.DEFAULT)) {
+                continue;
+            }
+            for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
+                Path store = getStoreDirectory(directory, index);
+                if (!replacedStoreIndexes.contains(index) && StoreFileTimes.isChangedWithoutLog(store, log.path())) {
+                    throw new DataDirectoryException(
+                            "Cannot upgrade " + store + ": a tool has changed it since the node stopped,"
+                                    + " and has not changed its log. If files were restored or deleted, start once with --restored."
+                                    + " If only their owner, mode or links changed, run 'touch -c " + directory
+                                    + "/shard-*/log/manifest-*' and start again");
+                }
+            }
+        }
     }
 
     /** Keeps a mode without access for others, since an operator has chosen that. */

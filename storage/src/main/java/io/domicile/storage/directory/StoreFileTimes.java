@@ -5,12 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Tells from file times that a tool has replaced or deleted a store's files, which the log of an earlier release cannot
- * show. A change of metadata alone never counts, so a restore that only overwrites files is not recognized.
+ * show. A change of metadata alone never counts.
  */
 final class StoreFileTimes {
+    private static final String MANIFEST_PREFIX = "manifest-";
+
     private StoreFileTimes() {}
 
     /** {@code trustTime} is the birth time of the trust marker's anchor, which a node creates after the store's marker. */
@@ -19,6 +24,45 @@ final class StoreFileTimes {
         return isAfter(readBirthTime(marker), trustTime)
                 || isEmptied(storeDirectory, marker, trustTime)
                 || hasRestoredModificationTime(storeDirectory, trustTime);
+    }
+
+    /**
+     * Returns whether a tool has changed the store after the last write to the log, and has left the log alone. A restore over
+     * the store's files does that, and so does {@code chmod} on the store only. It needs no birth times.
+     */
+    static boolean isChangedWithoutLog(Path storeDirectory, Path logDirectory) throws IOException {
+        List<FileTime> writeTimes = new ArrayList<>();
+        List<FileTime> changeTimes = new ArrayList<>();
+        for (Path file : TrustMarker.listEntries(logDirectory, "")) {
+            writeTimes.add(Files.getLastModifiedTime(file));
+        }
+        // The log renames its segments, which changes their change times.
+        for (Path file : TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX)) {
+            changeTimes.add(readChangeTime(file));
+        }
+        FileTime logTime = Collections.max(writeTimes);
+        if (isAfter(Collections.max(changeTimes), logTime)) {
+            return false;
+        }
+        List<Path> manifests = TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX);
+        FileTime markerTime = Files.getLastModifiedTime(storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME));
+        FileTime directoryTime = readChangeTime(storeDirectory);
+        if (manifests.isEmpty()) {
+            return isAfter(directoryTime, logTime) && isAfter(directoryTime, markerTime);
+        }
+        for (Path manifest : manifests) {
+            // A node can write a manifest last. It writes the marker only at a start, before the log and the manifests.
+            FileTime changeTime = readChangeTime(manifest);
+            if (isAfter(changeTime, logTime)
+                    && (isAfter(changeTime, Files.getLastModifiedTime(manifest)) || isAfter(markerTime, logTime))) {
+                return true;
+            }
+        }
+        return isAfter(directoryTime, logTime) && isAfter(directoryTime, Files.getLastModifiedTime(storeDirectory));
+    }
+
+    private static FileTime readChangeTime(Path path) throws IOException {
+        return (FileTime) Files.getAttribute(path, "unix:ctime");
     }
 
     /** If the file system records no birth time, it returns the modification time. */
@@ -37,7 +81,7 @@ final class StoreFileTimes {
     /** Creating a file modifies its directory, so a newer file shows that a tool has set the directory's time back. */
     private static boolean hasRestoredModificationTime(Path storeDirectory, FileTime trustTime) throws IOException {
         FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
-        if (!isAfter((FileTime) Files.getAttribute(storeDirectory, "unix:ctime"), directoryTime)) {
+        if (!isAfter(readChangeTime(storeDirectory), directoryTime)) {
             return false;
         }
         for (Path file : TrustMarker.listEntries(storeDirectory, "")) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -43,7 +44,7 @@ final class ManifestFiles {
     /** The number of streams after the first lies above the first stream's flag. */
     private static final int STREAM_COUNT_SHIFT = Long.numberOfTrailingZeros(DAMAGED_FLAG) + 1;
 
-    private record Copy(long revision, Manifest manifest) {}
+    private record Copy(int formatVersion, long revision, Manifest manifest) {}
 
     private final Disk disk;
     private final LogSettings settings;
@@ -58,9 +59,7 @@ final class ManifestFiles {
     /** Returns the newest valid manifest, or null if there is none. Throws if it is unreadable or has another format. */
     @Nullable
     Manifest readManifest() {
-        List<String> fileNames = disk.listFiles();
-        Map<String, Copy> copies =
-                RedundantFiles.readValidCopies(FILE_NAMES, name -> fileNames.contains(name) ? readCopy(name) : null);
+        Map<String, Copy> copies = readCopies();
         Manifest newestManifest = null;
         for (String name : FILE_NAMES) {
             Copy copy = copies.get(name);
@@ -72,6 +71,18 @@ final class ManifestFiles {
             }
         }
         return newestManifest;
+    }
+
+    boolean hasEarlierFormat() {
+        return readCopies().values().stream()
+                .max(Comparator.comparingLong(Copy::revision))
+                .filter(copy -> copy.formatVersion < FORMAT_VERSION)
+                .isPresent();
+    }
+
+    private Map<String, Copy> readCopies() {
+        List<String> fileNames = disk.listFiles();
+        return RedundantFiles.readValidCopies(FILE_NAMES, name -> fileNames.contains(name) ? readCopy(name) : null);
     }
 
     /** Returns whether the file is a copy of the manifest whose checksum covers all its bytes. */
@@ -174,7 +185,10 @@ final class ManifestFiles {
             starts.add(new StreamStart(
                     packedOffset & ~DAMAGED_FLAG, buffer.getLong(), (packedOffset & DAMAGED_FLAG) != 0));
         }
-        return new Copy(copyRevision, new Manifest(List.copyOf(starts), endOffset, legacyEndOffset, syncedOffset));
+        return new Copy(
+                formatVersion,
+                copyRevision,
+                new Manifest(List.copyOf(starts), endOffset, legacyEndOffset, syncedOffset));
     }
 
     private static int computeChecksum(ByteBuffer buffer) {

@@ -52,6 +52,11 @@ public final class SharedLog implements AutoCloseable {
         maintenanceQueue = disk.openQueue("log-maintenance");
     }
 
+    /** Returns whether an earlier release wrote the log's newest manifest. It changes nothing. */
+    public static boolean hasEarlierFormat(Disk disk, LogSettings settings) {
+        return new ManifestFiles(disk, settings).hasEarlierFormat();
+    }
+
     /** Creates an empty, undamaged log in an empty directory. */
     public static void format(Disk disk, LogSettings settings, int streamCount) {
         List<String> fileNames = disk.listFiles();

@@ -1,13 +1,17 @@
 package io.domicile.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.domicile.storage.directory.DataDirectory.Stamp;
+import io.domicile.storage.wal.LogSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,12 +102,59 @@ class TrustMarkerTest {
         assertThat(isStoreReplaced()).as("after an interrupted start").isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "The file times equal those after chmod", withExceptions = AssertionError.class)
-    void restoreThatOnlyOverwritesStoreFilesIsRecognized() throws Exception {
-        changeStoreAfterBackup("echo new > $STORE/manifest-a && cp -a backup/. $STORE");
+    @ParameterizedTest
+    @ValueSource(strings = {"cp -a backup/. $STORE", "cp backup/* $STORE", "cp -p backup/*-* $STORE"})
+    void restoreThatOnlyOverwritesStoreFilesIsRecognized(String command) throws Exception {
+        changeStoreBeforeUpgrade(command);
 
-        assertThat(isStoreReplaced()).isTrue();
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+        DataDirectory.open(path, STAMP, true).close();
+        assertThat(isUntrusted()).isTrue();
+    }
+
+    @Test
+    void changeOfStoreMetadataKeepsTrustAfterConfirmation() throws Exception {
+        changeStoreBeforeUpgrade("chmod -R go-rwx $STORE");
+        assertUpgradeIsRefused();
+
+        runShell("touch -c data/shard-*/log/manifest-*");
+
+        assertThat(isStoreReplaced()).isFalse();
+    }
+
+    /** The last two commands stand for a crash after a commit of the store, and for a start that ended early. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "true",
+                "chmod -R go-rwx data",
+                "cp -al data links",
+                "cp -a data copy",
+                "echo newer > $STORE/manifest-a",
+                ": > $STORE/present"
+            })
+    void intactStoreIsUpgraded(String command) throws Exception {
+        changeStoreBeforeUpgrade(command);
+
+        assertThat(isStoreReplaced()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rm $STORE/*-*", "rm -r $STORE && cp -r backup $STORE", "rm -r $STORE && mv backup $STORE"})
+    void replacedStoreIsRecognizedWithoutBirthTimes(String command) throws Exception {
+        changeStoreBeforeUpgrade(command);
+
+        assertThat(StoreFileTimes.isChangedWithoutLog(path.resolve("shard-0/store"), path.resolve("shard-0/log")))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The file times equal those after chmod alone", withExceptions = AssertionError.class)
+    void restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata() throws Exception {
+        changeStoreBeforeUpgrade("cp -a backup/. $STORE && chmod -R go-rwx data");
+
+        assertUpgradeIsRefused();
     }
 
     @ParameterizedTest
@@ -277,6 +328,32 @@ class TrustMarkerTest {
         String prefix = "STORE=data/shard-0/store && ";
         runShell(prefix + "touch data $STORE/manifest-a $STORE/segment-0 && cp -a $STORE backup");
         runShell(prefix + command);
+    }
+
+    /** Like {@link #changeStoreAfterBackup}, but a node has written the store again, and then a log of format 4. */
+    private void changeStoreBeforeUpgrade(String command) throws Exception {
+        changeStoreAfterBackup("echo new > $STORE/manifest-a");
+        LogSettings settings = LogSettings.DEFAULT;
+        ByteBuffer manifest = ByteBuffer.allocate(64)
+                .putInt(0x444D574C)
+                .putInt(4)
+                .putInt(settings.sectorBytes())
+                .putInt(settings.blockBytes())
+                .putInt(settings.segmentBytes())
+                .putLong(1);
+        CRC32C checksum = new CRC32C();
+        checksum.update(manifest.array(), 0, 60);
+        manifest.putInt(60, (int) checksum.getValue());
+        for (Path file : TrustMarker.listEntries(path.resolve("shard-0/log"), "manifest-")) {
+            Files.write(file, manifest.array());
+        }
+        runShell("STORE=data/shard-0/store && " + command);
+    }
+
+    private void assertUpgradeIsRefused() {
+        assertThatThrownBy(this::isUntrusted)
+                .isInstanceOf(DataDirectoryException.class)
+                .hasMessageContaining("--restored");
     }
 
     private boolean isStoreReplaced() {
