@@ -137,9 +137,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
 
     @Override
     public @Nullable RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply) {
-        return shard.getComponents().holders.isRetiredAnywhere(nodeId, reply.getDiskId())
-                ? RejectionReason.REJECTION_REASON_RETIRED
-                : null;
+        return isDiskRetired(nodeId, reply.getDiskId()) ? RejectionReason.REJECTION_REASON_RETIRED : null;
     }
 
     @Override
@@ -156,6 +154,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     @Override
     public List<Long> listOtherDiskIds(int nodeId, long diskId) {
         return shard.getComponents().holders.listOtherDiskIds(nodeId, diskId);
+    }
+
+    @Override
+    public boolean isDiskRetired(int nodeId, long diskId) {
+        return shard.getComponents().holders.isRetiredAnywhere(nodeId, diskId);
     }
 
     @Override

@@ -63,6 +63,8 @@ public final class Heartbeats {
         /** Lists a node's disks that precede {@code diskId} in a holder set that has both. */
         List<Long> listEarlierDiskIds(int nodeId, long diskId);
 
+        boolean isDiskRetired(int nodeId, long diskId);
+
         void attestRetirement(int nodeId, long diskId);
     }
 
@@ -234,12 +236,16 @@ public final class Heartbeats {
             heartbeat.getEndedLineageIdsList().forEach(session::recordEndedLineage);
         }
         from.recordHeartbeat(heartbeat);
+        List<Long> otherDiskIds = listener.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId());
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
                 .setRound(heartbeat.getRound())
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
                 .setDiskId(localShard.getDiskId())
-                .addAllSupersededDiskIds(listener.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId()))
+                .addAllSupersededDiskIds(otherDiskIds)
+                .addAllRetiredDiskIds(otherDiskIds.stream()
+                        .filter(diskId -> listener.isDiskRetired(localShard.getNodeId(), diskId))
+                        .toList())
                 .setLineage(session.getLineage())
                 .putAllForeignIncarnations(incarnations.getForeign())
                 .setHighestIncarnation(incarnations.getHighest())

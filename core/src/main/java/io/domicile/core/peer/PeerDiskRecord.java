@@ -64,7 +64,7 @@ public final class PeerDiskRecord {
                     && !reply.getLineage().getEndedLineageIdsList().contains(lineage.getId())
                     && (supersededDiskIds.contains(reply.getDiskId())
                             || earlierDiskIds.contains(reply.getDiskId())
-                            || (mayOmitSupersededDisks()
+                            || (mayOmitSupersededDisks(reply)
                                     && usedDiskIds.containsAll(List.of(diskId, reply.getDiskId()))));
         }
         Lineage reported = reply.getLineage();
@@ -76,9 +76,14 @@ public final class PeerDiskRecord {
         return isAncestor || (!outdated && reported.getRecoveryCount() <= lineage.getRecoveryCount());
     }
 
-    /** A record of an older format may be that of a return to the disk, unless the disk has never recovered. */
-    private boolean mayOmitSupersededDisks() {
-        return !listsSupersededDisks && lineage.getRecoveryCount() > 0;
+    /**
+     * A record of an older format may be that of a return to the disk, unless the disk has never recovered. Nor can the node
+     * have returned to a disk whose retirement the sender of {@code reply} has stored.
+     */
+    private boolean mayOmitSupersededDisks(HeartbeatReply reply) {
+        return !listsSupersededDisks
+                && lineage.getRecoveryCount() > 0
+                && !reply.getRetiredDiskIdsList().contains(diskId);
     }
 
     /** Notes that this shard may have forgotten later disks and lineages of the peer. */

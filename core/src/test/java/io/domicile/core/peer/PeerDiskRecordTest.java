@@ -47,6 +47,17 @@ class PeerDiskRecordTest {
     }
 
     @Test
+    void replacementThatKnowsRetirementOfRecordedDiskIsNotStale() {
+        HeartbeatReply reply =
+                REPLY.toBuilder().addSupersededDiskIds(1).addRetiredDiskIds(1).build();
+
+        assertThat(replayRecords(1).isStale(NEW_SESSION, reply, List.of(), List.of(1L, 2L)))
+                .isFalse();
+        assertThat(replayRecords(3).isStale(NEW_SESSION, reply, List.of(), List.of(1L, 2L, 3L)))
+                .isTrue();
+    }
+
+    @Test
     @ExpectedToFail(value = "The old record equals that of a return to the disk", withExceptions = AssertionError.class)
     void replacementOfDiskThatRecoveredIsNotStale() {
         HeartbeatReply reply = REPLY.toBuilder().addSupersededDiskIds(1).build();
