@@ -200,6 +200,11 @@ public final class Shard {
         components.lifecycle.reconcile();
     }
 
+    /** Notes that the shard's map is at least as new as the catalog's was at the start of this process. */
+    public void confirmMap() {
+        components.lifecycle.confirmMap();
+    }
+
     /** Stops voting until the shard has recovered, unless it already started that way. */
     public void distrustDisk() {
         if (!components.session.isUntrusted()) {

@@ -338,7 +338,7 @@ public final class DomicileServer implements AutoCloseable {
         timers.startRetirements(admin, monitor);
         timers.start(
                 catalogStore,
-                new NodeCatalogHost(holder, monitor, setup.config.dataDirectory()),
+                new NodeCatalogHost(holder, monitor, setup.config.dataDirectory(), List.copyOf(shards)),
                 new ProcessMeter(setup.config.dataDirectory()));
     }
 

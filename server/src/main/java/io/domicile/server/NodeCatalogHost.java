@@ -10,7 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The node as its catalog agent sees it. A node with a stalled shard writes no report. */
-record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor, Path dataDirectory) implements CatalogHost {
+record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor, Path dataDirectory, List<ShardRunner> shards)
+        implements CatalogHost {
     @Override
     public Topology getTopology() {
         return holder.getTopology();
@@ -21,6 +22,11 @@ record NodeCatalogHost(TopologyHolder holder, NodeMonitor monitor, Path dataDire
         return monitor.collectStatuses()
                 .thenApply(
                         statuses -> statuses.stream().map(Optional::orElseThrow).toList());
+    }
+
+    @Override
+    public void confirmMap() {
+        shards.forEach(ShardRunner::confirmMap);
     }
 
     @Override

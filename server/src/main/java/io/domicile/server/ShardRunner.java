@@ -208,6 +208,10 @@ final class ShardRunner implements ShardInput {
         });
     }
 
+    void confirmMap() {
+        postEvent(shard::confirmMap);
+    }
+
     void notifyListening() {
         postEvent(shard::notifyListening);
     }

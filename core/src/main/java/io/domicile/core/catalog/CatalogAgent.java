@@ -41,6 +41,7 @@ public final class CatalogAgent {
     private final AtomicBoolean roundInFlight = new AtomicBoolean();
     private @Nullable NodeMonitor monitor;
     private Set<Integer> deadNodeIds = Set.of();
+    private boolean mapConfirmed;
 
     public CatalogAgent(int nodeId, CatalogStore store, CatalogHost host, Clock clock, BalancerSettings settings) {
         this.nodeId = nodeId;
@@ -70,6 +71,10 @@ public final class CatalogAgent {
     private CompletableFuture<Void> runRound(List<ShardStatus> statuses) {
         return catalog.writeReport(createReport(statuses))
                 .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
+                    if (!mapConfirmed) {
+                        mapConfirmed = true;
+                        host.confirmMap();
+                    }
                     if (isBalancer(host.getTopology(), statuses)) {
                         return catalog.readReports()
                                 .thenCompose(reports -> runBalancer(

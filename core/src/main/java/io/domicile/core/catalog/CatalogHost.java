@@ -16,4 +16,7 @@ public interface CatalogHost {
 
     /** Makes a newer map durable and passes it to every shard. On completion, {@link #getTopology} includes it. */
     CompletableFuture<Void> installMap(Topology.Jurisdiction map);
+
+    /** Tells every shard, after the installed maps, that the catalog has had no newer map at some time since the start. */
+    void confirmMap();
 }

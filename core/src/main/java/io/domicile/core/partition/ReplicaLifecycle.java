@@ -13,6 +13,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
@@ -62,6 +63,7 @@ public final class ReplicaLifecycle {
     private final Set<Integer> erasingPartitions = new HashSet<>();
     private final Set<Release> pendingReleases = new HashSet<>();
     private long lastRemovalMillis = Integer.MIN_VALUE;
+    private boolean mapConfirmed;
 
     public ReplicaLifecycle(
             LocalShard localShard,
@@ -164,6 +166,10 @@ public final class ReplicaLifecycle {
         }
     }
 
+    public void confirmMap() {
+        mapConfirmed = true;
+    }
+
     /** Erases a replica that has left the map. */
     void dropReplica(Partition partition) {
         int index = partition.getIndex();
@@ -205,6 +211,7 @@ public final class ReplicaLifecycle {
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
         if (!ReplicaSet.hasLeftMap(localShard, index, replicaId)
+                || mayBeInLaterMap(index, replicaId)
                 || retainsData(index)
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
                 || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS
@@ -247,6 +254,11 @@ public final class ReplicaLifecycle {
                                 .anyMatch(group ->
                                         group.findHolder(localId, localShard.getNodeId(), localShard.getDiskId())
                                                 == null));
+    }
+
+    /** Releases before 0.3.0 issued ids below {@link MapRanges#getFirstReplicaId}, which only the catalog tells from reverted ones. */
+    private boolean mayBeInLaterMap(int index, int replicaId) {
+        return !mapConfirmed && replicaId > listReplicas(index).getLast().id();
     }
 
     private void closeReplica(Partition partition) {

@@ -35,7 +35,7 @@ public final class ReplicaSet implements ReplicaDirectory {
         refresh();
     }
 
-    /** Returns whether a replica has left for good. Ids only rise, so an older topology never says so wrongly. */
+    /** Returns whether a replica has left for good. Ids only rise, so an older topology says so wrongly only of an id that a release before 0.3.0 issued, and that exceeds all listed ones. */
     public static boolean hasLeftMap(LocalShard localShard, int partition, int replicaId) {
         List<Topology.Replica> assigned =
                 localShard.getTopology().listReplicas(localShard.getJurisdiction(), partition);

@@ -94,6 +94,9 @@ final class ModelCluster implements Clock {
         }
 
         @Override
+        public void confirmMap() {}
+
+        @Override
         public long getUsableDiskBytes() {
             long replicaCount = known.listPartitions(id).size();
             return diskSizes.getOrDefault(id, Long.MAX_VALUE) - replicaCount * REPLICA_BYTES;

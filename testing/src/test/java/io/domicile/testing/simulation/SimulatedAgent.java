@@ -55,6 +55,11 @@ final class SimulatedAgent implements CatalogHost {
     }
 
     @Override
+    public void confirmMap() {
+        node.getShards().forEach(SimulatedShard::confirmMap);
+    }
+
+    @Override
     public long getUsableDiskBytes() {
         return Long.MAX_VALUE;
     }
@@ -85,7 +90,9 @@ final class SimulatedAgent implements CatalogHost {
 
     private void runRound() {
         scheduleTask(plan.agentTickMillis(), this::runRound);
-        agent.tick();
+        if (!node.skipsCatalogRounds) {
+            agent.tick();
+        }
     }
 
     private void exchangeMaps() {

@@ -44,6 +44,9 @@ final class SimulatedNode implements DiskListener {
     /** Takes effect at the next start. */
     ShardSettings shardSettings;
 
+    /** The agent does not reach the catalog. */
+    boolean skipsCatalogRounds;
+
     /** A start replays the log as if an earlier release had written it. */
     boolean hasLegacyLog;
 

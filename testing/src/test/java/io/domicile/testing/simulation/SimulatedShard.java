@@ -175,6 +175,10 @@ final class SimulatedShard implements Network {
         });
     }
 
+    void confirmMap() {
+        shard.confirmMap();
+    }
+
     boolean isLeading() {
         return shard.isLeading();
     }
