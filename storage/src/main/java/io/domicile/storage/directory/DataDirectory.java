@@ -182,7 +182,7 @@ public final class DataDirectory implements AutoCloseable {
                 Set<Integer> replacedStoreIndexes =
                         untrusted ? Set.of() : findReplacedStores(lock.directory, stamp, marker);
                 if (!untrusted) {
-                    requireUnchangedStores(lock.directory, label, replacedStoreIndexes);
+                    requireUnchangedStores(lock.directory, label, marker, replacedStoreIndexes);
                 }
                 createLayout(lock.directory, label);
                 DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
@@ -364,8 +364,8 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
-    private static void requireUnchangedStores(Path directory, DiskLabel label, Set<Integer> replacedStoreIndexes)
-            throws IOException {
+    private static void requireUnchangedStores(
+            Path directory, DiskLabel label, TrustMarker marker, Set<Integer> replacedStoreIndexes) throws IOException {
         for (LogDirectory log : label.listLogDirectories(directory)) {
             // Reading runs no background work, so neither callback is used.
             if (!PathChecks.isPresent(log.path())
@@ -375,12 +375,13 @@ public final class DataDirectory implements AutoCloseable {
             }
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
                 Path store = getStoreDirectory(directory, index);
-                if (!replacedStoreIndexes.contains(index) && StoreFileTimes.isChangedWithoutLog(store, log.path())) {
+                if (!replacedStoreIndexes.contains(index)
+                        && (StoreFileTimes.isChangedWithoutLog(store, log.path())
+                                || StoreFileTimes.mayBeEmptied(store, log.path(), marker.readRenewalTime()))) {
                     throw new DataDirectoryException(
-                            "Cannot upgrade " + store + ": a tool has changed it since the node stopped,"
-                                    + " and has not changed its log. If files were restored or deleted, start once with --restored."
-                                    + " If only their owner, mode or links changed, run 'touch -c " + directory
-                                    + "/shard-*/log/manifest-*' and start again");
+                            "Cannot upgrade " + store + ": it has changed after the last write to its log."
+                                    + " If you restored or deleted its files, start once with --restored. If not, as after chown or chmod,"
+                                    + " run 'touch -c " + directory + "/shard-*/log/manifest-*' and start again");
                 }
             }
         }

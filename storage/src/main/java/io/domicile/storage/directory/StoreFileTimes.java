@@ -21,9 +21,7 @@ final class StoreFileTimes {
     /** {@code trustTime} is the birth time of the trust marker's anchor, which a node creates after the store's marker. */
     static boolean isReplaced(Path storeDirectory, FileTime trustTime) throws IOException {
         Path marker = storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME);
-        return isAfter(readBirthTime(marker), trustTime)
-                || isEmptied(storeDirectory, marker, trustTime)
-                || hasRestoredModificationTime(storeDirectory, trustTime);
+        return isAfter(readBirthTime(marker), trustTime) || hasRestoredModificationTime(storeDirectory, trustTime);
     }
 
     /**
@@ -31,25 +29,18 @@ final class StoreFileTimes {
      * the store's files does that, and so does {@code chmod} on the store only. It needs no birth times.
      */
     static boolean isChangedWithoutLog(Path storeDirectory, Path logDirectory) throws IOException {
-        List<FileTime> writeTimes = new ArrayList<>();
         List<FileTime> changeTimes = new ArrayList<>();
-        for (Path file : TrustMarker.listEntries(logDirectory, "")) {
-            writeTimes.add(Files.getLastModifiedTime(file));
-        }
         // The log renames its segments, which changes their change times.
         for (Path file : TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX)) {
             changeTimes.add(readChangeTime(file));
         }
-        FileTime logTime = Collections.max(writeTimes);
+        FileTime logTime = readLastWriteTime(logDirectory, "");
         if (isAfter(Collections.max(changeTimes), logTime)) {
             return false;
         }
         List<Path> manifests = TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX);
         FileTime markerTime = Files.getLastModifiedTime(storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME));
         FileTime directoryTime = readChangeTime(storeDirectory);
-        if (manifests.isEmpty()) {
-            return isAfter(directoryTime, logTime) && isAfter(directoryTime, markerTime);
-        }
         for (Path manifest : manifests) {
             // A node can write a manifest last. It writes the marker only at a start, before the log and the manifests.
             FileTime changeTime = readChangeTime(manifest);
@@ -70,12 +61,25 @@ final class StoreFileTimes {
         return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
     }
 
-    /** An idle store has no manifest either, but its directory is unchanged since the creation of {@code marker}. */
-    private static boolean isEmptied(Path storeDirectory, Path marker, FileTime trustTime) throws IOException {
+    /**
+     * Returns whether the store has no file but its marker, and its directory was modified after the node's last recorded activity.
+     * An idle store's directory is as old as its marker, and a node on a full volume deletes the files that it cannot allocate.
+     */
+    static boolean mayBeEmptied(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
         FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
         return TrustMarker.listEntries(storeDirectory, "").size() == 1
-                && isAfter(directoryTime, trustTime)
-                && isAfter(directoryTime, Files.getLastModifiedTime(marker));
+                && isAfter(directoryTime, renewalTime)
+                && isAfter(directoryTime, readLastWriteTime(logDirectory, ""))
+                && isAfter(directoryTime, readLastWriteTime(storeDirectory, ""));
+    }
+
+    /** Returns the latest modification time of the entries whose names start with {@code namePrefix}, or the epoch. */
+    static FileTime readLastWriteTime(Path directory, String namePrefix) throws IOException {
+        List<FileTime> writeTimes = new ArrayList<>(List.of(FileTime.fromMillis(0)));
+        for (Path entry : TrustMarker.listEntries(directory, namePrefix)) {
+            writeTimes.add(Files.getLastModifiedTime(entry));
+        }
+        return Collections.max(writeTimes);
     }
 
     /** Creating a file modifies its directory, so a newer file shows that a tool has set the directory's time back. */

@@ -75,6 +75,11 @@ final class TrustMarker {
         return Optional.of(StoreFileTimes.readBirthTime(anchor));
     }
 
+    /** Returns when a node last renewed the marker, which it does periodically and when it stops. */
+    FileTime readRenewalTime() throws IOException {
+        return StoreFileTimes.readLastWriteTime(directory, ROOT_PREFIX);
+    }
+
     /** Keeps {@link #isInconclusive} true until the next renewal, although writes replace the times that it compares. */
     void keepInconclusive() throws IOException {
         legacyMarker.recordExternalChanges();

@@ -78,7 +78,6 @@ class TrustMarkerTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "rm $STORE/*-*",
                 "rm -r $STORE && cp -a backup $STORE",
                 "rm -r $STORE && cp -r backup $STORE",
                 "rm -r $STORE && mv backup $STORE",
@@ -96,15 +95,29 @@ class TrustMarkerTest {
     @Test
     void emptiedStoreBesideLegacyMarkerIsRecognized() throws Exception {
         writeLegacyMarker();
-        changeStoreAfterBackup("rm $STORE/*-*");
+        changeStoreBeforeUpgrade("rm $STORE/*-*");
 
-        assertThat(isStoreReplaced()).isTrue();
-        assertThat(isStoreReplaced()).as("after an interrupted start").isTrue();
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+    }
+
+    @Test
+    void storeWhoseAllocationFailedBeforeStopIsUpgraded() throws Exception {
+        changeStoreBeforeUpgrade("rm $STORE/*-* && sleep 0.02 && cd data/trust-* && mv inode-* $(echo inode-*)0");
+
+        assertThat(isStoreReplaced()).isFalse();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cp -a backup/. $STORE", "cp backup/* $STORE", "cp -p backup/*-* $STORE"})
-    void restoreThatOnlyOverwritesStoreFilesIsRecognized(String command) throws Exception {
+    @ValueSource(
+            strings = {
+                "cp -a backup/. $STORE",
+                "cp backup/* $STORE",
+                "cp -p backup/*-* $STORE",
+                "rm $STORE/*-*",
+                "rm $STORE/*-* && chmod -R go-rwx data"
+            })
+    void overwrittenOrEmptiedStoreIsRefusedAtUpgrade(String command) throws Exception {
         changeStoreBeforeUpgrade(command);
 
         assertUpgradeIsRefused();
@@ -141,7 +154,7 @@ class TrustMarkerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rm $STORE/*-*", "rm -r $STORE && cp -r backup $STORE", "rm -r $STORE && mv backup $STORE"})
+    @ValueSource(strings = {"rm -r $STORE && cp -r backup $STORE", "rm -r $STORE && mv backup $STORE"})
     void replacedStoreIsRecognizedWithoutBirthTimes(String command) throws Exception {
         changeStoreBeforeUpgrade(command);
 
