@@ -16,5 +16,15 @@ local replica may be newer than the other disk: the return can be newer still.
 **Test.** `PeerDiskRecordTest.replacementOfDiskThatNeverRecoveredIsNotStale`. The records in that class's other tests now have the
 recovery count of a real return.
 
-**Open.** The recorded disk can have recovered for another reason, as does the first disk of an added node. Its record then equals that of a return,
-and the replacement recovers once more, which needs the third region. `replacementOfDiskThatRecoveredIsNotStale` is expected to fail.
+**Second fix.** The recorded disk can have recovered for another reason, as does the first disk of an added node. A heartbeat reply now lists the
+node's disks whose retirement the sender has stored. The sender was in use after their destruction, so it is the later disk. The peer's own knowledge of the
+retirement proves no such order. The test is `replacementThatKnowsRetirementOfRecordedDiskIsNotStale`, and the cost is one field in the reply.
+
+**Open.** If the old disk was not retired, the replacement still recovers once more, which needs the third region.
+`replacementOfDiskThatRecoveredIsNotStale` is expected to fail. The two regions cannot decide this case. Compare two histories:
+
+1. Disk 1 recovers, and meets the peer. The peer is drained. Disk 2 serves, and stops. The peer gets replicas again.
+2. The peer is drained. Disk 2 serves, and stops. The peer gets replicas again. Disk 1 returns, recovers, meets the peer, and commits writes with the third region alone.
+
+In both, the peer's record has disk 1 with one recovery, its holder sets list disks 1 and 2, and disk 2 has never met it. The record has no term or time, and each
+checkpoint rewrites it. Trusting disk 2 loses writes in the second history. An unverified state would need the third region too.

@@ -7,21 +7,26 @@
 
 **Cause.** The log of an earlier release [names no commit of the store](bug-store-behind-log.md).
 
-**Fix.** Beside such a log, a store counts as damaged if its file times show that a tool has replaced or deleted files (`StoreFileTimes`):
+**First fix.** A store counted as damaged if birth times showed that a tool had replaced or deleted its files. That missed a restore over the same
+files, and file systems without birth times. A model that tested it also found that it distrusted complete stores that had been relocated under 0.2.0.
 
-- its marker file is newer than the trust marker's anchor;
-- it has no other file, and its directory was modified after both; or
-- it has a file that is newer than the directory's modification time, which a restore has set back.
+**Fix.** File times cannot tell an older store from a complete copy or a `chmod`, but the operator can. Beside a log of an earlier format, the
+node refuses to start, before it writes to the store or the log, if a tool has changed the store after the log's last write (`StoreFileTimes`).
+The error names both ways on: `--restored`, or a `touch` of the log's manifests.
 
-No `chown` or `chmod` has any of these effects. Two other designs were rejected without being built:
+The contents give no better evidence. We read these candidates in the released code:
 
-- A truncated log beside a store without a manifest is no evidence, since an idle shard has no manifest.
-- A merge with the peers before the first request would make every upgrade depend on merges, which stall on a full volume and
-  behind a damaged customer. With two regions it also proves nothing if the peer lags.
+- The log's manifest and bases name nothing in the store, and the store has no log index. An idle shard has no manifest, also after a truncation.
+- Sequence numbers reveal a gap only for customers with an entry in the remaining log.
+- The time of the newest write also advances with entries that change no record, so it need not precede the store's last commit.
+- A merge with the peers before the first request would make every upgrade depend on merges, which stall on a full volume. With two regions it
+  proves nothing if the peer lags.
 
-**Tests.** `TrustMarkerTest.deletedOrRestoredStoreFilesAreRecognized`, `StoreBehindLogTest.storeThatWasReplacedBeforeUpgradeCopiesWhatItLacks`.
+**Tests.** `TrustMarkerTest.overwrittenOrEmptiedStoreIsRefusedAtUpgrade`, `deletedOrRestoredStoreFilesAreRecognized` and `*IsUpgraded`;
+`StoreBehindLogTest.storeThatWasReplacedBeforeUpgradeCopiesWhatItLacks`.
 
-**Cost.** A store that was replaced by a complete copy under an earlier release recovers once.
+**Cost.** After a copy, `chown` or `touch` of a store between the stop and the upgrade, the node can need one command before it starts.
 
-**Open.** A restore of the store alone that only overwrites its files is not recognized, nor is anything on a file system without birth times.
-`TrustMarkerTest.restoreThatOnlyOverwritesStoreFilesIsRecognized` is expected to fail.
+**Open.** A restore of the store alone over the same files is still trusted if `chown -R` or `chmod -R` of the whole directory follows it, or if it
+neither preserves times nor includes the file `present`. The times then equal those of a healthy node.
+`TrustMarkerTest.restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata` is expected to fail.

@@ -42,7 +42,6 @@ public final class Shard {
     private final ShardComponents components;
     private final boolean startsUntrusted;
     private @Nullable DiskListener diskListener;
-    private boolean storeReplaced;
     private long tickCount;
 
     /** Builds the shard and replays its write-ahead log. */
@@ -61,19 +60,10 @@ public final class Shard {
         components.partitions.getGroups().forEach(RaftGroup::markUnverified);
     }
 
-    /**
-     * Notes, before {@link #start}, that a tool has replaced or deleted files of the store. That counts as damage if the log
-     * names no commit of the store, as in an earlier release.
-     */
-    public void markStoreReplaced() {
-        storeReplaced = true;
-    }
-
     /** Starts the shard. It precedes every other event. */
     public void start(DiskListener listener) {
         diskListener = listener;
-        boolean storeDamaged =
-                components.store.isDamaged() || (storeReplaced && !components.storeCommits.coversLogStart());
+        boolean storeDamaged = components.store.isDamaged();
         boolean damaged = storeDamaged || components.log.isDamaged();
         boolean untrusted = damaged || startsUntrusted;
         if (untrusted) {

@@ -133,9 +133,6 @@ final class ShardRunner implements ShardInput {
             if (directory.isUnverified()) {
                 shard.markUnverified();
             }
-            if (directory.isStoreReplaced(shardIndex)) {
-                shard.markStoreReplaced();
-            }
         } catch (RuntimeException e) {
             closed = true;
             storage.close();

@@ -15,10 +15,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -121,7 +119,6 @@ public final class DataDirectory implements AutoCloseable {
     private final TrustMarker marker;
     private volatile boolean untrusted;
     private volatile boolean unverified;
-    private volatile Set<Integer> replacedStoreIndexes = Set.of();
     private boolean renewalFailed;
 
     private DataDirectory(DirectoryLock lock, DiskLabel label, TrustMarker marker, boolean untrusted) {
@@ -179,15 +176,12 @@ public final class DataDirectory implements AutoCloseable {
                 if (unverified) {
                     marker.keepInconclusive();
                 }
-                Set<Integer> replacedStoreIndexes =
-                        untrusted ? Set.of() : findReplacedStores(lock.directory, stamp, marker);
                 if (!untrusted) {
-                    requireUnchangedStores(lock.directory, label, marker, replacedStoreIndexes);
+                    requireUnchangedStores(lock.directory, label, marker);
                 }
                 createLayout(lock.directory, label);
                 DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
                 directory.unverified = unverified;
-                directory.replacedStoreIndexes = replacedStoreIndexes;
                 directory.renewTrustMarker();
                 return directory;
             } catch (IOException | RuntimeException e) {
@@ -255,16 +249,10 @@ public final class DataDirectory implements AutoCloseable {
         return unverified;
     }
 
-    /** Returns whether a tool has replaced or deleted files of the shard's store. It is false after {@link #markTrusted}. */
-    public boolean isStoreReplaced(int shardIndex) {
-        return replacedStoreIndexes.contains(shardIndex);
-    }
-
     /** Trusts the directory from now on. Call it once every shard has durably recorded that it must recover. */
     public synchronized void markTrusted() {
         untrusted = false;
         unverified = false;
-        replacedStoreIndexes = Set.of();
         renewTrustMarker();
     }
 
@@ -274,7 +262,7 @@ public final class DataDirectory implements AutoCloseable {
      * tries again.
      */
     public synchronized void renewTrustMarker() {
-        if (untrusted || unverified || !replacedStoreIndexes.isEmpty() || !lock.channel.isOpen()) {
+        if (untrusted || unverified || !lock.channel.isOpen()) {
             return;
         }
         try {
@@ -352,20 +340,8 @@ public final class DataDirectory implements AutoCloseable {
         return true;
     }
 
-    private static Set<Integer> findReplacedStores(Path directory, Stamp stamp, TrustMarker marker) throws IOException {
-        Optional<FileTime> trustTime = marker.readBirthTime();
-        Set<Integer> shardIndexes = new HashSet<>();
-        for (int shardIndex = 0; trustTime.isPresent() && shardIndex < stamp.shardCount(); shardIndex++) {
-            if (StoreFileTimes.isReplaced(getStoreDirectory(directory, shardIndex), trustTime.get())) {
-                shardIndexes.add(shardIndex);
-            }
-        }
-        return shardIndexes;
-    }
-
     /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
-    private static void requireUnchangedStores(
-            Path directory, DiskLabel label, TrustMarker marker, Set<Integer> replacedStoreIndexes) throws IOException {
+    private static void requireUnchangedStores(Path directory, DiskLabel label, TrustMarker marker) throws IOException {
         for (LogDirectory log : label.listLogDirectories(directory)) {
             // Reading runs no background work, so neither callback is used.
             if (!PathChecks.isPresent(log.path())
@@ -375,12 +351,10 @@ public final class DataDirectory implements AutoCloseable {
             }
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
                 Path store = getStoreDirectory(directory, index);
-                if (!replacedStoreIndexes.contains(index)
-                        && (StoreFileTimes.isChangedWithoutLog(store, log.path())
-                                || StoreFileTimes.mayBeEmptied(store, log.path(), marker.readRenewalTime()))) {
+                if (StoreFileTimes.mayBeRestored(store, log.path(), marker.readRenewalTime())) {
                     throw new DataDirectoryException(
                             "Cannot upgrade " + store + ": it has changed after the last write to its log."
-                                    + " If you restored or deleted its files, start once with --restored. If not, as after chown or chmod,"
+                                    + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
                                     + " run 'touch -c " + directory + "/shard-*/log/manifest-*' and start again");
                 }
             }

@@ -136,7 +136,7 @@ final class LegacyTrustMarker {
         }
     }
 
-    List<Path> listAnchors() throws IOException {
+    private List<Path> listAnchors() throws IOException {
         return TrustMarker.listEntries(directory, "anchor-");
     }
 }

@@ -10,18 +10,19 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Tells from file times that a tool has replaced or deleted a store's files, which the log of an earlier release cannot
- * show. A change of metadata alone never counts.
+ * Tells from file times that a tool may have restored or deleted a store's files since the node stopped, which the log of an
+ * earlier release cannot show. A complete copy, or a change of the store's metadata alone, has the same effects.
  */
 final class StoreFileTimes {
     private static final String MANIFEST_PREFIX = "manifest-";
 
     private StoreFileTimes() {}
 
-    /** {@code trustTime} is the birth time of the trust marker's anchor, which a node creates after the store's marker. */
-    static boolean isReplaced(Path storeDirectory, FileTime trustTime) throws IOException {
-        Path marker = storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME);
-        return isAfter(readBirthTime(marker), trustTime) || hasRestoredModificationTime(storeDirectory, trustTime);
+    /** {@code renewalTime} is that of the trust marker's last renewal. */
+    static boolean mayBeRestored(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
+        return isChangedWithoutLog(storeDirectory, logDirectory)
+                || hasCopiedFile(storeDirectory, logDirectory)
+                || mayBeEmptied(storeDirectory, logDirectory, renewalTime);
     }
 
     /**
@@ -57,7 +58,7 @@ final class StoreFileTimes {
     }
 
     /** If the file system records no birth time, it returns the modification time. */
-    static FileTime readBirthTime(Path path) throws IOException {
+    private static FileTime readBirthTime(Path path) throws IOException {
         return Files.readAttributes(path, BasicFileAttributes.class).creationTime();
     }
 
@@ -82,15 +83,17 @@ final class StoreFileTimes {
         return Collections.max(writeTimes);
     }
 
-    /** Creating a file modifies its directory, so a newer file shows that a tool has set the directory's time back. */
-    private static boolean hasRestoredModificationTime(Path storeDirectory, FileTime trustTime) throws IOException {
-        FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
-        if (!isAfter(readChangeTime(storeDirectory), directoryTime)) {
-            return false;
-        }
+    /** A node creates no file with an earlier modification time, and no marker after its log. A later {@code chmod} hides neither. */
+    private static boolean hasCopiedFile(Path storeDirectory, Path logDirectory) throws IOException {
+        FileTime logTime = readLastWriteTime(logDirectory, "");
+        Path logManifest =
+                TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX).getFirst();
+        boolean hasBirthTimes = isAfter(Files.getLastModifiedTime(logManifest), readBirthTime(logManifest));
         for (Path file : TrustMarker.listEntries(storeDirectory, "")) {
             FileTime birthTime = readBirthTime(file);
-            if (isAfter(birthTime, trustTime) && isAfter(birthTime, directoryTime)) {
+            if (isAfter(birthTime, logTime)
+                    && (isAfter(birthTime, Files.getLastModifiedTime(file))
+                            || (hasBirthTimes && file.endsWith(DataDirectory.STORE_MARKER_NAME)))) {
                 return true;
             }
         }

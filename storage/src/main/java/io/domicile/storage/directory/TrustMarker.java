@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -62,17 +61,6 @@ final class TrustMarker {
     /** Returns whether a valid marker cannot rule out a restore. */
     boolean isInconclusive() throws IOException {
         return legacyMarker.isPresent() && legacyMarker.hasExternalChanges();
-    }
-
-    /** Returns when the anchor of a valid marker was created, unless the file system records no birth times. */
-    Optional<FileTime> readBirthTime() throws IOException {
-        if (StoreFileTimes.readBirthTime(directory).equals(Files.getLastModifiedTime(directory))) {
-            return Optional.empty();
-        }
-        Path anchor = legacyMarker.isPresent()
-                ? legacyMarker.listAnchors().getFirst()
-                : requireNonNull(findValidRecord()).resolve(ANCHOR_NAME);
-        return Optional.of(StoreFileTimes.readBirthTime(anchor));
     }
 
     /** Returns when a node last renewed the marker, which it does periodically and when it stops. */

@@ -82,14 +82,16 @@ class TrustMarkerTest {
                 "rm -r $STORE && cp -r backup $STORE",
                 "rm -r $STORE && mv backup $STORE",
                 "rm $STORE/* && cp backup/* $STORE",
+                "rm $STORE/*-* && cp -a backup/*-* $STORE && chmod -R go-rwx data",
+                "rm -r $STORE && cp -r backup $STORE && chmod -R go-rwx data",
                 "touch $STORE/segment-1 && cp -a backup/. $STORE",
                 "rm $STORE/segment-0 && cp -a backup/. $STORE"
             })
     void deletedOrRestoredStoreFilesAreRecognized(String command) throws Exception {
-        changeStoreAfterBackup(command);
+        changeStoreBeforeUpgrade(command);
 
-        assertThat(isStoreReplaced()).isTrue();
-        assertThat(isStoreReplaced()).as("after an interrupted start").isTrue();
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
     }
 
     @Test
@@ -105,7 +107,7 @@ class TrustMarkerTest {
     void storeWhoseAllocationFailedBeforeStopIsUpgraded() throws Exception {
         changeStoreBeforeUpgrade("rm $STORE/*-* && sleep 0.02 && cd data/trust-* && mv inode-* $(echo inode-*)0");
 
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
     }
 
     @ParameterizedTest
@@ -126,6 +128,18 @@ class TrustMarkerTest {
         assertThat(isUntrusted()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -a data/shard-0 volume && rm -r data/shard-0 && ln -s ../volume data/shard-0",
+                "rm $STORE/*-*"
+            })
+    void storeOnWhichEarlierReleaseHasRunIsUpgraded(String command) throws Exception {
+        changeStoreBeforeUpgrade(command + " && echo entry > data/shard-0/log/segment-1");
+
+        assertFullyTrusted();
+    }
+
     @Test
     void changeOfStoreMetadataKeepsTrustAfterConfirmation() throws Exception {
         changeStoreBeforeUpgrade("chmod -R go-rwx $STORE");
@@ -133,7 +147,7 @@ class TrustMarkerTest {
 
         runShell("touch -c data/shard-*/log/manifest-*");
 
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
     }
 
     /** The last two commands stand for a crash after a commit of the store, and for a start that ended early. */
@@ -150,7 +164,7 @@ class TrustMarkerTest {
     void intactStoreIsUpgraded(String command) throws Exception {
         changeStoreBeforeUpgrade(command);
 
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
     }
 
     @ParameterizedTest
@@ -174,10 +188,10 @@ class TrustMarkerTest {
     @ValueSource(strings = {"true", "chmod -R go-rwx data", "find data -exec touch {} +", "cp -al data links"})
     void changeOfMetadataReplacesNeitherIdleNorUsedStore(String command) throws Exception {
         runShell("touch data && " + command);
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
 
         changeStoreAfterBackup("touch $STORE/segment-1 && sleep 0.02 && " + command);
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
     }
 
     @Test
@@ -187,7 +201,7 @@ class TrustMarkerTest {
             directory.markTrusted();
         }
 
-        assertThat(isStoreReplaced()).isFalse();
+        assertFullyTrusted();
     }
 
     @Test
@@ -367,13 +381,6 @@ class TrustMarkerTest {
         assertThatThrownBy(this::isUntrusted)
                 .isInstanceOf(DataDirectoryException.class)
                 .hasMessageContaining("--restored");
-    }
-
-    private boolean isStoreReplaced() {
-        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
-            assertThat(directory.isUntrusted()).isFalse();
-            return directory.isStoreReplaced(0);
-        }
     }
 
     private boolean isUntrusted() {

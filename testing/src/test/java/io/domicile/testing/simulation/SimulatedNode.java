@@ -50,9 +50,6 @@ final class SimulatedNode implements DiskListener {
     /** A start replays the log as if an earlier release had written it. */
     boolean hasLegacyLog;
 
-    /** A start finds that a tool has replaced the store's files. */
-    boolean hasReplacedStore;
-
     private final Cluster cluster;
     private final Environment environment;
     private final SplittableRandom random;

@@ -113,9 +113,6 @@ final class SimulatedShard implements Network {
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
-        if (node.hasReplacedStore) {
-            shard.markStoreReplaced();
-        }
         node.getDevice().wasEverDistrusted |= identity.untrusted() || store.isDamaged() || log.isDamaged();
         if (!store.isDamaged()) {
             node.getDevice().incompleteStores.clear(index);

@@ -64,7 +64,7 @@ class StoreBehindLogTest {
 
             restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier));
             node.hasLegacyLog = true;
-            node.hasReplacedStore = true;
+            node.markUntrusted();
             node.release();
 
             script.runForMillis(100);
@@ -74,16 +74,14 @@ class StoreBehindLogTest {
         });
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, false", "false, true"})
-    void completeStoreStaysTrusted(boolean hasLegacyLog, boolean hasReplacedStore) {
+    @Test
+    void completeStoreStaysTrusted() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode node = script.getNode(EU, 0);
             writeAndCheckpoint(script, "new");
 
             node.holdDown(true);
-            node.hasLegacyLog = hasLegacyLog;
-            node.hasReplacedStore = hasReplacedStore;
+            node.hasLegacyLog = true;
             node.release();
 
             script.runForMillis(100);
