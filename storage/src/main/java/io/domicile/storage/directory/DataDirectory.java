@@ -351,7 +351,9 @@ public final class DataDirectory implements AutoCloseable {
             }
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
                 Path store = getStoreDirectory(directory, index);
-                if (StoreFileTimes.mayBeRestored(store, log.path(), marker.readRenewalTime())) {
+                // An election verifies only the log, and a backup of a running node can have an older store.
+                if (StoreFileTimes.mayBeRestored(store, log.path(), marker.readRenewalTime())
+                        || (marker.isInconclusive() && StoreFileTimes.hasChangedManifest(store, log.path()))) {
                     throw new DataDirectoryException(
                             "Cannot upgrade " + store + ": it has changed after the last write to its log."
                                     + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"

@@ -39,18 +39,25 @@ final class StoreFileTimes {
         if (isAfter(Collections.max(changeTimes), logTime)) {
             return false;
         }
-        List<Path> manifests = TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX);
-        FileTime markerTime = Files.getLastModifiedTime(storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME));
         FileTime directoryTime = readChangeTime(storeDirectory);
-        for (Path manifest : manifests) {
+        return hasChangedManifest(storeDirectory, logDirectory)
+                || (isAfter(directoryTime, logTime)
+                        && isAfter(directoryTime, Files.getLastModifiedTime(storeDirectory)));
+    }
+
+    /** Returns whether a tool has changed a manifest of the store after the last write to the log, with or without the log. */
+    static boolean hasChangedManifest(Path storeDirectory, Path logDirectory) throws IOException {
+        FileTime logTime = readLastWriteTime(logDirectory, "");
+        for (Path manifest : TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX)) {
             // A node can write a manifest last. It writes the marker only at a start, before the log and the manifests.
+            FileTime markerTime = Files.getLastModifiedTime(storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME));
             FileTime changeTime = readChangeTime(manifest);
             if (isAfter(changeTime, logTime)
                     && (isAfter(changeTime, Files.getLastModifiedTime(manifest)) || isAfter(markerTime, logTime))) {
                 return true;
             }
         }
-        return isAfter(directoryTime, logTime) && isAfter(directoryTime, Files.getLastModifiedTime(storeDirectory));
+        return false;
     }
 
     private static FileTime readChangeTime(Path path) throws IOException {

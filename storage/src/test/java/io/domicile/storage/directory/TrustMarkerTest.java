@@ -104,6 +104,29 @@ class TrustMarkerTest {
     }
 
     @Test
+    void olderStoreOfUnverifiedDirectoryIsRefused() throws Exception {
+        writeLegacyMarker();
+        changeStoreBeforeUpgrade("cp -a data copy && cp -a backup/. copy/shard-0/store && cp -a copy/. data");
+
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+    }
+
+    @Test
+    void confirmedChangeOfMetadataBesideLegacyMarkerIsOnlyUnverified() throws Exception {
+        writeLegacyMarker();
+        changeStoreBeforeUpgrade("chmod -R go-rwx data");
+        assertUpgradeIsRefused();
+
+        runShell("touch -c data/shard-*/log/manifest-*");
+
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUntrusted()).isFalse();
+            assertThat(directory.isUnverified()).isTrue();
+        }
+    }
+
+    @Test
     void storeWhoseAllocationFailedBeforeStopIsUpgraded() throws Exception {
         changeStoreBeforeUpgrade("rm $STORE/*-* && sleep 0.02 && cd data/trust-* && mv inode-* $(echo inode-*)0");
 
