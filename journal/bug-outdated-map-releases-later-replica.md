@@ -13,6 +13,6 @@ earlier release has issued. A flag in the map was rejected, because released cli
 The other users of `hasLeftMap` are unchanged. By reading, they can only abandon a merge, replace a voter through Raft, or drop a replica that a serving group
 confirms is no voter, and the newer map reverses each.
 
-**Test.** `RecoveryAfterNodeChangeTest.nodeWithUnconfirmedMapDoesNotReleaseReplicaOfEarlierRelease`.
+**Test.** `OutdatedMapTest.nodeWithUnconfirmedMapDoesNotReleaseReplicaOfEarlierRelease`.
 
 **Cost.** After a start, the release of a reverted move's target waits for one catalog round.

@@ -518,39 +518,6 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
-    void nodeWithUnconfirmedMapDoesNotReleaseReplicaOfEarlierRelease() {
-        runScript(() -> {
-            SimulatedNode target = addNode(1);
-            drainNode(target);
-            Topology topology = script.cluster.maps.getTopology();
-            Topology.Jurisdiction map = script.cluster.maps.getMap(EU);
-            List<List<Topology.Replica>> replicas = new ArrayList<>();
-            for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
-                List<Topology.Replica> listed = new ArrayList<>(topology.listReplicas(map, partition));
-                // Release 0.2.0 issued this id.
-                listed.add(new Topology.Replica(listed.getLast().id() + 1, target.nodeId, 1));
-                replicas.add(listed);
-            }
-            Topology later = topology.withJurisdiction(
-                    new Topology.Jurisdiction(map.name(), map.regions(), map.version() + 1, replicas));
-            target.skipsCatalogRounds = true;
-            firstNodes.forEach(node -> node.getShards().forEach(shard -> shard.updateTopology(later)));
-            script.runForMillis(3_000);
-            assertThat(listHolderNodeIds()).contains(target.nodeId);
-
-            // No node has stored the later map.
-            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
-            nodes.forEach(node -> node.holdDown(true));
-            nodes.forEach(SimulatedNode::release);
-            script.runForMillis(OBSERVATION_MILLIS);
-
-            assertThat(listHolderNodeIds()).contains(target.nodeId);
-            target.skipsCatalogRounds = false;
-            script.waitUntil(() -> !listHolderNodeIds().contains(target.nodeId));
-        });
-    }
-
-    @Test
     void editThatWaitsForRecoveryUsesNumbersOfNewIncarnation() {
         runScript(() -> {
             Runnable endLoss = restoreCopies(takeCopies(firstNodes), List.of());
@@ -660,12 +627,6 @@ class RecoveryAfterNodeChangeTest {
                 .contains(node.machine.name);
         script.healLinks();
         script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
-    }
-
-    private List<Integer> listHolderNodeIds() {
-        return firstNodes.getFirst().findShard(0).getStatus().getHoldersList().stream()
-                .map(Holder::getNodeId)
-                .toList();
     }
 
     private void cutLinksToWitnesses() {
