@@ -1,6 +1,6 @@
 # A disk that is restored during the bootstrap blocks the remaining partitions (open)
 
-**Found by** the simulator: seed 339 at commit `1f49d3b6`.
+**Found by** the simulator: seed 339 at commit `66ef1ce2` with the change of `1f49d3b6`.
 
 **Symptom.** A new jurisdiction had founded one of three partitions when one disk was restored to its empty state. The other two partitions were never founded,
 and `region recover` found no replica of them.
