@@ -10,4 +10,4 @@ no state now. This was read from the trace.
 
 **Fix.** None was tried, for lack of time. Ignoring the present disk in every case would let a bootstrap replace lost data if the other nodes' witnesses have lost theirs.
 
-**Test.** None yet, apart from that seed.
+**Test.** None yet, apart from that seed. Seeds 1048 (a replaced disk) and 1678 (a restored one) of that build also end with unfounded partitions.
