@@ -44,7 +44,10 @@ final class Device {
     /** An operator has attested that the disk is destroyed. */
     boolean retired;
 
-    /** The placeholders that an operator has retired since this disk was destroyed. */
+    /** The disk ids under which an operator has attested that all former disks of this node are destroyed. */
+    final Set<Long> retiredPlaceholderIds = new TreeSet<>();
+
+    /** Those of {@link #retiredPlaceholderIds} that were attested after the destruction of this disk. */
     final Set<Long> coveringPlaceholderIds = new TreeSet<>();
 
     /** The shards whose store files a fault has replaced, until a start finds their store undamaged. */

@@ -51,7 +51,9 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
             for (Device device : holdersByMove.get(move)) {
                 require(
                         receipt.getHoldersList().stream()
-                                .anyMatch(holder -> isSameDisk(holder, device) || isPlaceholder(holder, device)),
+                                .anyMatch(holder -> isSameDisk(holder, device)
+                                        || (device.coveringPlaceholderIds.contains(holder.getDiskId())
+                                                && isPlaceholder(holder, device))),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
             }
@@ -114,6 +116,6 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
     private static boolean isPlaceholder(ReceiptHolder holder, Device device) {
         return holder.getRetired()
                 && holder.getNode().equals(device.machine.name)
-                && device.coveringPlaceholderIds.contains(holder.getDiskId());
+                && device.retiredPlaceholderIds.contains(holder.getDiskId());
     }
 }

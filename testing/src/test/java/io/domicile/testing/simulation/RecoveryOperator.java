@@ -126,6 +126,7 @@ final class RecoveryOperator {
                         || (device == owner.getDevice() && cluster.nodes.contains(owner)));
         if (areAllDestroyed) {
             for (Device device : owner.listDevices()) {
+                device.retiredPlaceholderIds.add(holder.getDiskId());
                 if (device.retired) {
                     device.coveringPlaceholderIds.add(holder.getDiskId());
                 }
