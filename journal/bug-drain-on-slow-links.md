@@ -46,3 +46,6 @@ connection a whole share of a 10 ms step, here 195 bytes, however little that us
 detached changes. The replicated index is an offset from the commit index. Sampled heartbeats now have at most 184 bytes, also on a congested link.
 
 **Cost.** Claims have other fields, within version 4 of the node connections. A merging follower gets its first redundant index up to three heartbeats later.
+
+The slowest write took 1.3 to 2.1 s at the test's seven loads, and 1.8 and 1.9 s with another seed at 70 and 72%; the timeout is 4.5 s.
+Those drains took 205 to 426 s, and 1,110 and 918 s, since the writes and heartbeats leave almost no bandwidth.
