@@ -141,6 +141,16 @@ public final class Catalog {
                 .thenApply(result -> parseRevision(result.getResults(1), result.getVersion()));
     }
 
+    CompletableFuture<Revision> readRevision() {
+        return execute(createOperation(OperationType.OPERATION_TYPE_GET, VERSION_KEY))
+                .thenApply(result -> parseRevision(result.getResults(0), result.getVersion()));
+    }
+
+    public static boolean accessesReport(Transaction transaction) {
+        return transaction.getOperationsList().stream()
+                .anyMatch(operation -> operation.getKey().toStringUtf8().startsWith(REPORT_PREFIX));
+    }
+
     CompletableFuture<TransactionResult> deleteReport(int nodeId) {
         return execute(createOperation(OperationType.OPERATION_TYPE_DELETE, REPORT_PREFIX + nodeId));
     }

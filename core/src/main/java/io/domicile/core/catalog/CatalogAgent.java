@@ -70,6 +70,10 @@ public final class CatalogAgent {
 
     private CompletableFuture<Void> runRound(List<ShardStatus> statuses) {
         return catalog.writeReport(createReport(statuses))
+                // Full disks refuse reports, but not edits of the map. The balancer must not run on stale reports.
+                .exceptionallyCompose(failure -> catalog.readRevision()
+                        .thenCompose(this::updateLocalMap)
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
                 .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
                     if (!mapConfirmed) {
                         mapConfirmed = true;

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.catalog.Catalog;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
@@ -335,10 +336,10 @@ final class WriteExecutor {
         response.writeFixed64(Response.CLOCK_READING_FIELD_NUMBER, customer.getClockReading());
     }
 
-    /** Returns why the write cannot be accepted now, or null. An erase is accepted on a full disk, since it frees space. */
+    /** Returns why the write cannot be accepted now, or null. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
         if (!customer.admitsContents()
-                && (request.hasTransaction() || !Requests.isErase(request.toMessage()) || !customer.admitsErasure())
+                && !(isAdmittedOnFullDisk(request) && customer.admitsErasure())
                 && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
@@ -351,6 +352,14 @@ final class WriteExecutor {
             return Failures.create(FailureCode.FAILURE_CODE_OVERLOADED, "too many writes are in progress");
         }
         return null;
+    }
+
+    /** An erase frees space, and a revocation must not wait for any. Periodic reports would leave no log space for either. */
+    private static boolean isAdmittedOnFullDisk(RequestView request) {
+        return request.hasTransaction()
+                ? request.isForCatalog()
+                        && !Catalog.accessesReport(request.toMessage().getTransaction())
+                : Requests.isErase(request.toMessage());
     }
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */

@@ -105,7 +105,7 @@ final class CatalogSession {
                                     .formatted(
                                             jurisdiction,
                                             RETRY_TIMEOUT.toSeconds(),
-                                            failure.getCode().getCodeName()));
+                                            failure.getCode().getCodeName() + ": " + failure.getDetail()));
                 }
                 pausePolling();
             }

@@ -1,0 +1,114 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
+import io.domicile.protocol.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The catalog accepts edits of the map without any free space. */
+class FullDiskCatalogTest {
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 2", "0, 2"})
+    void revocationReachesEveryNode(int firstFullRegion, int lastFullRegion) {
+        FaultScript.run(script -> {
+            fillDisks(script, firstFullRegion, lastFullRegion);
+            script.runForMillis(5_000);
+            Topology.User user = new Topology.User("eu-3", "alice");
+
+            new MapEditor(script.cluster, EU)
+                    .addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, user));
+            script.runForMillis(10_000);
+
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                assertThat(node.getDevice().topology.jurisdictions().get(EU).revokedUsers())
+                        .containsExactly(user);
+            }
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An edit may not use the log's reserve", withExceptions = KnownBugException.class)
+    void revocationIsAcceptedWhenLogsHaveOnlyTheirReserve() {
+        FaultScript.run(script -> {
+            fillDisks(script, 0, 1);
+            // The durable positions of other shards fill the logs, which no checkpoint truncates.
+            script.runForMillis(120_000);
+            MapEditor editor = new MapEditor(script.cluster, EU);
+            Topology.User user = new Topology.User("eu-3", "alice");
+
+            editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, user));
+            script.runForMillis(10_000);
+
+            KnownBugException.throwIf(editor.hasRequiredEdit(), "the catalog refuses the revocation");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The purge waits behind a stalled checkpoint", withExceptions = KnownBugException.class)
+    void drainedNodeWithoutFreeSpaceIsReleased() {
+        FaultScript.run(script -> {
+            fillDisks(script, 0, 0);
+            SimulatedNode node = script.getNode(EU, 0);
+            addNode(script);
+
+            new MapEditor(script.cluster, EU)
+                    .addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+            script.waitUntil(() -> script.listGroups(node).isEmpty());
+            script.runForMillis(30_000);
+
+            boolean wasHolder = isHolder(script, node);
+            node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitUntil(() -> !isHolder(script, node));
+            KnownBugException.throwIf(wasHolder, "the node erases its replicas only with free space");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The balancer needs reports, which need space", withExceptions = KnownBugException.class)
+    void addedNodeGetsReplicasWithTwoFullRegions() {
+        FaultScript.run(script -> {
+            fillDisks(script, 0, 1);
+            String name = addNode(script);
+            script.runForMillis(60_000);
+
+            Topology topology = script.cluster.maps.getTopology();
+            int nodeId = topology.findNode(name).orElseThrow().id();
+            KnownBugException.throwIf(topology.listPartitions(nodeId).isEmpty(), name + " has no replica");
+        });
+    }
+
+    private static String addNode(FaultScript script) {
+        String name = script.cluster.listSpares(EU).stream()
+                .filter(machine -> machine.region == 0)
+                .findFirst()
+                .orElseThrow()
+                .name;
+        NodeAddress address = new NodeAddress(name, name, 1, 2, 3);
+
+        new MapEditor(script.cluster, EU)
+                .addEdit("add", false, (topology, _) -> MapEdits.addNode(topology, "eu-1", address));
+        return name;
+    }
+
+    private static boolean isHolder(FaultScript script, SimulatedNode node) {
+        return script.getNode(EU, 1).findShard(0).getStatus().getHoldersList().stream()
+                .anyMatch(holder -> holder.getNodeId() == node.nodeId);
+    }
+
+    private static void fillDisks(FaultScript script, int firstRegion, int lastRegion) {
+        // These unsaved changes need more space than the store has reserved, so it is full before the log.
+        script.write(EU, "large", "v".repeat(200_000));
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU).subList(firstRegion, lastRegion + 1);
+        nodes.forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+        script.waitUntil(() ->
+                nodes.stream().allMatch(node -> node.findShard(0).getStatus().getDiskFull()));
+    }
+}
