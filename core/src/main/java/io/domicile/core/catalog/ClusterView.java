@@ -29,6 +29,11 @@ public record ClusterView(
     /** One region's share of a partition. Its load stays the same when the replica moves to another node. */
     public record Slot(int partition, int region) {}
 
+    /** The node that answers an operator runs, so if not even its report changes, the catalog refuses them. */
+    boolean hasCurrentReports() {
+        return !liveNodeIds.isEmpty();
+    }
+
     public boolean isLive(int nodeId) {
         return liveNodeIds.contains(nodeId);
     }

@@ -78,6 +78,7 @@ public final class MapEdits {
                         + location.getRegion().name() + "; add another node there first, or replace the region");
         int replicaCount = topology.listPartitions(node.id()).size();
         if (replicaCount > 0 || view.isHolder(node.id())) {
+            requireCurrentReports(view);
             String holding = replicaCount > 0
                     ? "still holds " + replicaCount + " replicas"
                     : "has not confirmed the erasure of its former replicas";
@@ -113,6 +114,7 @@ public final class MapEdits {
                 "a region named '" + newName
                         + "' exists or existed; choose a new name, so that the certificates of a replaced region stay invalid");
         requireOwnName(topology, location.jurisdiction(), newName);
+        requireCurrentReports(view);
         List<Node> oldNodes = location.getRegion().nodes();
         for (Node node : oldNodes) {
             require(
@@ -179,6 +181,13 @@ public final class MapEdits {
         Node node = requireNode(topology, nodeName);
         require(node.state() != NodeState.REMOVED, "node " + nodeName + " has been removed");
         return node;
+    }
+
+    private static void requireCurrentReports(ClusterView view) {
+        require(
+                view.hasCurrentReports(),
+                "it is unknown which nodes run, because the catalog stores no reports; that needs free disk space in two"
+                        + " running regions, so see 'status', enlarge a full volume, and repeat the command");
     }
 
     /** A removal cannot be undone, so it must leave every affected partition a running quorum. */

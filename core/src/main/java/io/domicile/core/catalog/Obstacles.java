@@ -19,6 +19,9 @@ public final class Obstacles {
 
     /** Returns the reasons for which the node still holds data, or an empty list if it holds none. */
     public static List<String> listObstacles(Topology topology, Node node, ClusterView view) {
+        if (!view.hasCurrentReports()) {
+            return List.of("the catalog to store reports, which needs free disk space in two running regions");
+        }
         Location location = topology.locateNode(node.id());
         MapDraft draft = new MapDraft(topology, location.jurisdiction());
         List<Integer> partitions = topology.listPartitions(node.id());

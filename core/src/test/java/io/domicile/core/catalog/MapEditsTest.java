@@ -110,6 +110,24 @@ class MapEditsTest {
     }
 
     @Test
+    void callsNoNodeDownWhileCatalogStoresNoReports() {
+        List<NodeReport> reports = cluster.observeNodes().reports();
+        NodeMonitor monitor = new NodeMonitor(BalancerSettings.DEFAULT, 0);
+        monitor.observe(cluster.getMap(), reports, 0);
+        ClusterView view = monitor.observe(cluster.getMap(), reports, NodeMonitor.LIVENESS_TIMEOUT_MILLIS);
+        List<NodeAddress> addresses = List.of(createAddress("eu-9-0"));
+
+        assertThatThrownBy(() -> MapEdits.replaceRegion(cluster.topology, "eu-1", "eu-9", addresses, view))
+                .hasMessageContaining("free disk space")
+                .hasMessageNotContainingAny("is down", "empty disk");
+        assertRefused(topology -> MapEdits.removeNode(topology, "eu-1-0", view, false), "free disk space");
+        assertThat(Obstacles.listObstacles(cluster.topology, cluster.getNode("eu-1-0"), view))
+                .singleElement()
+                .asString()
+                .contains("free disk space");
+    }
+
+    @Test
     void refusesRemovalBesideRunningReplicaThatDoesNotVote() {
         stopNodes("eu-1-0", "eu-1-1");
         cluster.nonVotingNodeIds.add(cluster.getNode("eu-2-0").id());
