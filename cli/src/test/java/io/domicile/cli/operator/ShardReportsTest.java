@@ -16,6 +16,7 @@ import io.domicile.server.admin.NodeHealth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,26 @@ class ShardReportsTest {
 
         assertThat(health.serving()).isTrue();
         assertThat(health.survivesRegionLoss()).isFalse();
+    }
+
+    @Test
+    void survivesNoRegionLossWhileCatalogLacksCaughtUpVoter() {
+        List<Consumer<GroupStatus.Builder>> faults = List.of(
+                group -> group.setRecovering(true),
+                group -> group.setCaughtUp(false),
+                group -> group.addAllQuorumNodeIds(List.of(0, 7, 2)));
+        for (Consumer<GroupStatus.Builder> fault : faults) {
+            ShardStatus.Builder status = createStatus(0, 1, 2);
+            fault.accept(status.getGroupsBuilderList().getLast());
+
+            JurisdictionHealth health = createHealth(
+                    createReport(0, status),
+                    createReport(1, createStatus(0, 1, 2)),
+                    createReport(2, createStatus(0, 1, 2)));
+
+            assertThat(health.serving()).isTrue();
+            assertThat(health.survivesRegionLoss()).isFalse();
+        }
     }
 
     @Test

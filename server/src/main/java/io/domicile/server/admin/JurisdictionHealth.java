@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  * @param serving every group of customers has a leader that a majority of the regions follows
  * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions,
  *     neither of which must finish a merge first
- * @param survivesRegionLoss it serves, and every group has a caught-up voter with free space in each region
+ * @param survivesRegionLoss it serves, and every group, including the catalog's, has a caught-up voter with free space
+ *     in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
  * @param needsRecovery a group has lost state in two regions, or its {@code region recover} has not finished
  * @param awaitedJurisdictions those whose answer an unfinished {@code region recover} needs
@@ -108,11 +109,13 @@ public record JurisdictionHealth(
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
-                serving && hasSpaceInRegions(topology, reports, MAJORITY),
+                serving && hasSpaceInRegions(topology, reports, topology.partitionCount(), MAJORITY),
                 serving
-                        && hasSpaceInRegions(topology, reports, Topology.REGION_COUNT)
-                        && countCaughtUpReplicas(topology, members) == (long) groupCount * Topology.REGION_COUNT
-                        && areAllVotersCaughtUp(topology, members),
+                        && hasSpaceInRegions(
+                                topology, reports, topology.getCatalogPartition() + 1, Topology.REGION_COUNT)
+                        && countCaughtUpReplicas(members)
+                                == (long) (groupCount + Topology.REGION_COUNT) * Topology.REGION_COUNT
+                        && areAllVotersCaughtUp(members),
                 catalogAvailable,
                 !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(topology, listAnswers(topology, reports)),
                 reports.stream()
@@ -194,7 +197,8 @@ public record JurisdictionHealth(
                 .toList();
     }
 
-    private static boolean hasSpaceInRegions(Topology topology, List<ShardReport> reports, int regionCount) {
+    private static boolean hasSpaceInRegions(
+            Topology topology, List<ShardReport> reports, int partitionCount, int regionCount) {
         Map<Integer, Set<Integer>> regionsByPartition = new HashMap<>();
         for (RecoveryProcedure.Report answer : listAnswers(topology, reports)) {
             if (!answer.status().getDiskFull()) {
@@ -209,16 +213,15 @@ public record JurisdictionHealth(
                                 .add(answer.region()));
             }
         }
-        return IntStream.range(0, topology.partitionCount())
+        return IntStream.range(0, partitionCount)
                 .allMatch(partition ->
                         regionsByPartition.getOrDefault(partition, Set.of()).size() >= regionCount);
     }
 
     /** Counts the two replicas that a region has during a move as one. */
-    private static long countCaughtUpReplicas(Topology topology, List<Member> members) {
+    private static long countCaughtUpReplicas(List<Member> members) {
         return members.stream()
-                .filter(member ->
-                        member.group().getCaughtUp() && member.group().getPartition() != topology.getCatalogPartition())
+                .filter(member -> member.group().getCaughtUp())
                 .map(member ->
                         List.of(member.group().getPartition(), member.group().getHome(), member.region()))
                 .distinct()
@@ -226,7 +229,7 @@ public record JurisdictionHealth(
     }
 
     /** During a move, the caught-up replica of a region may be the one without a vote. */
-    private static boolean areAllVotersCaughtUp(Topology topology, List<Member> members) {
+    private static boolean areAllVotersCaughtUp(List<Member> members) {
         Set<List<Integer>> caughtUpReplicas = members.stream()
                 .filter(member -> member.group().getCaughtUp())
                 .map(member ->
@@ -234,7 +237,6 @@ public record JurisdictionHealth(
                 .collect(Collectors.toSet());
         return members.stream()
                 .map(Member::group)
-                .filter(group -> group.getPartition() != topology.getCatalogPartition())
                 .allMatch(group -> group.getQuorumNodeIdsList().stream()
                         .allMatch(nodeId ->
                                 caughtUpReplicas.contains(List.of(group.getPartition(), group.getHome(), nodeId))));
