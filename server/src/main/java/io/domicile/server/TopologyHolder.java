@@ -6,7 +6,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
-import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.PathChecks;
 import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.Identity;
@@ -33,6 +32,11 @@ import org.slf4j.LoggerFactory;
 /** The current topology of the process. Only its revocations apply before a newer map is durable. Thread-safe. */
 public final class TopologyHolder implements TopologySource, AutoCloseable {
     public static final String FILE_NAME = "topology.json";
+    public static final String SPARE_FILE_NAME = "topology.spare";
+    public static final String PREVIOUS_FILE_NAME = "topology.previous";
+
+    /** Room for six replicas of a partition in one map. A map lists none before its first edit. */
+    private static final int PADDING_BYTES_PER_PARTITION = 512;
 
     /** Version 2 adds the optional former names of regions. */
     private static final int FORMAT_VERSION = 2;
@@ -46,6 +50,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     record StoredTopology(int formatVersion, long checksum, Topology topology) {}
 
     private final Path file;
+    private final TopologyFileWriter fileWriter;
     private final Topology configured;
     private final int nodeId;
     private final List<Consumer<Topology>> preparers = new CopyOnWriteArrayList<>();
@@ -68,6 +73,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     /** Merges {@code configured} with the topology that is stored in the locked {@code dataDirectory}. */
     TopologyHolder(Path dataDirectory, Topology configured, int nodeId) throws IOException {
         this.file = dataDirectory.resolve(FILE_NAME);
+        this.fileWriter = new TopologyFileWriter(dataDirectory);
         this.configured = configured;
         this.nodeId = nodeId;
         Optional<Topology> stored = readStoredTopology(dataDirectory);
@@ -75,7 +81,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         requireNotRemoved(current, nodeId);
         newest = current;
         Addresses.describeConflicts(configured, current).forEach(LOG::error);
-        if (!stored.equals(Optional.of(current))) {
+        if (!stored.equals(Optional.of(current)) || !fileWriter.hasSpareFile()) {
             try {
                 writeFile(current);
             } catch (IOException e) {
@@ -302,10 +308,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     }
 
     private void writeFile(Topology topology) throws IOException {
-        DataDirectory.replaceFile(
-                file,
-                new String(
-                        StrictJson.encode(new StoredTopology(FORMAT_VERSION, computeChecksum(topology), topology)),
-                        StandardCharsets.UTF_8));
+        String json = new String(
+                StrictJson.encode(new StoredTopology(FORMAT_VERSION, computeChecksum(topology), topology)),
+                StandardCharsets.UTF_8);
+        int partitionCount =
+                topology.partitionCount() * topology.jurisdictions().size();
+        fileWriter.writeDocument(json, json.length() + partitionCount * PADDING_BYTES_PER_PARTITION);
     }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -152,6 +153,10 @@ class TopologyHolderTest {
     void startsOnAFullDiskWithEditedAddressesButWithoutANewerMap() throws IOException {
         openHolder(initial);
         Path temporaryFile = Files.createSymbolicLink(directory.resolve("topology.json.tmp"), Path.of("/dev/full"));
+        // A directory of an earlier release has no spare file, and a full volume has no space for one.
+        Path spareFile = directory.resolve(TopologyHolder.SPARE_FILE_NAME);
+        Files.delete(spareFile);
+        Files.createSymbolicLink(spareFile, Path.of("/dev/full"));
         Topology readdressed =
                 Addresses.applyOverrides(initial, Map.of("us-1-0", new AddressOverride("localhost", 7, 8, 9)));
 
@@ -159,9 +164,42 @@ class TopologyHolderTest {
             assertThat(holder.getTopology()).isEqualTo(readdressed);
 
             Files.delete(temporaryFile);
+            Files.delete(spareFile);
             holder.installMap(grownMap).join();
         }
         assertThat(TopologyHolder.readStoredTopology(directory)).contains(readdressed.withJurisdiction(grownMap));
+    }
+
+    @Test
+    void adoptsMapsOnAFullDiskInItsExistingFiles() throws IOException {
+        try (TopologyHolder holder = openHolder(initial)) {
+            Files.createSymbolicLink(directory.resolve("topology.json.tmp"), Path.of("/dev/full"));
+            Map<Object, Long> initialSizes = readSizesByInode();
+            Topology expected = initial;
+            for (int index = 1; index <= 3; index++) {
+                Topology.Jurisdiction map = TestCluster.putNode(
+                        expected, new Topology.Node(8 + index, "eu-1-" + index, "127.0.0.1", 0, 0, 0));
+                expected = expected.withJurisdiction(map);
+
+                holder.installMap(map).join();
+
+                assertThat(TopologyHolder.readStoredTopology(directory)).contains(expected);
+                assertThat(readSizesByInode())
+                        .containsOnlyKeys(initialSizes.keySet())
+                        .allSatisfy((inode, sizeBytes) ->
+                                assertThat(sizeBytes).isGreaterThanOrEqualTo(initialSizes.get(inode)));
+            }
+        }
+    }
+
+    private Map<Object, Long> readSizesByInode() throws IOException {
+        Map<Object, Long> sizes = new HashMap<>();
+        try (var files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                sizes.put(Files.getAttribute(file, "unix:ino"), Files.size(file));
+            }
+        }
+        return sizes;
     }
 
     @Test

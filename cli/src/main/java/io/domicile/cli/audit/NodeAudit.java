@@ -86,6 +86,8 @@ final class NodeAudit {
         }
         Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
+        metadataFiles.add(directory.getPath().resolve(TopologyHolder.SPARE_FILE_NAME));
+        metadataFiles.add(directory.getPath().resolve(TopologyHolder.PREVIOUS_FILE_NAME));
         try (Stream<Path> files = Files.find(directory.getPath(), Integer.MAX_VALUE, (path, attributes) -> {
             boolean isExpected = metadataFiles.contains(path)
                     || OPERATOR_LOG
