@@ -117,8 +117,7 @@ public final class Bootstrap {
                 && previous.body().getQueryId() == reply.getQueryId()
                 && (previous.body().getNewCluster() || reply.getNewCluster())
                 && checkWitnesses()
-                && previous.body().getConfirmedAsNew()
-                && reply.getConfirmedAsNew()) {
+                && ((previous.body().getConfirmedAsNew() && reply.getConfirmedAsNew()) || isFirstHolder())) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
@@ -143,6 +142,14 @@ public final class Bootstrap {
                     localShard);
         }
         return isConfirmedAsNew.getAsBoolean();
+    }
+
+    /** If this disk has founded a partition, the witnesses have confirmed this bootstrap, whichever disks were lost since. */
+    private boolean isFirstHolder() {
+        return partitions.getAll().stream()
+                .flatMap(partition -> listFirstHolders(partition).stream())
+                .anyMatch(holder ->
+                        holder.getNodeId() == localShard.getNodeId() && holder.getDiskId() == localShard.getDiskId());
     }
 
     /** Any other disk has started untrusted, which begins a new lineage. */

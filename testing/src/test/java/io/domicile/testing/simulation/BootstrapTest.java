@@ -5,14 +5,17 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -198,6 +201,69 @@ class BootstrapTest {
                     assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
                             .isTrue();
                 });
+    }
+
+    /** Only the last region has a second node, which starts after the partitions of the others are founded. */
+    @Test
+    void remainingPartitionsAreFoundedAfterADiskIsReplaced() {
+        Topology uniform = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT);
+        List<Topology.Jurisdiction> maps = new ArrayList<>(uniform.jurisdictions());
+        List<Topology.Region> regions = new ArrayList<>(maps.getLast().regions());
+        Topology.Node lateNode = new Topology.Node(uniform.listNodes().size(), "br-3-1", "br-3", 0, 0, 0);
+        regions.set(
+                2, new Topology.Region("br-3", List.of(regions.getLast().nodes().getFirst(), lateNode)));
+        maps.set(FaultScript.BR, new Topology.Jurisdiction("br", regions));
+        Topology topology = new Topology(uniform.clusterId(), uniform.partitionCount(), 1, maps, List.of());
+        FaultScript.runFromFirstStart(topology, ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(FaultScript.BR);
+            nodes.getLast().holdDown(true);
+            script.runForMillis(5_000);
+            nodes.getFirst().holdDown(true);
+            nodes.getFirst().replaceDevice(false);
+            nodes.getFirst().release();
+
+            nodes.getLast().release();
+            script.runForMillis(20_000);
+
+            assertThat(script.listGroups(nodes.getLast())).isNotEmpty().noneMatch(GroupStatus::getRecovering);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A witness remembers a lost disk, as after a repeated bootstrap",
+            withExceptions = AssertionError.class)
+    void jurisdictionFormsAfterTheDiskOfItsOnlyFounderIsReplaced() {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+                    script.cutLinks((from, to) ->
+                            from.jurisdiction == EU && to.jurisdiction == EU && from.region != 0 && to.region != 0);
+                    script.waitUntil(() -> countFoundedGroups(script, nodes.getFirst()) > 0);
+
+                    replaceWitnessedDisk(script, nodes.getFirst());
+
+                    assertThat(script.listGroups(nodes.getLast())).noneMatch(GroupStatus::getRecovering);
+                });
+    }
+
+    private static long countFoundedGroups(FaultScript script, SimulatedNode node) {
+        return !node.isRunning()
+                ? 0
+                : script.listGroups(node).stream()
+                        .filter(group -> group.getMembership().getVotersCount() > 0)
+                        .count();
+    }
+
+    /** Suspends the bootstrap until the witnesses know the disk of {@code node}, and that disk is replaced. */
+    private static void replaceWitnessedDisk(FaultScript script, SimulatedNode node) {
+        script.cutLinks((from, to) -> from.jurisdiction == EU && to.jurisdiction == EU);
+        script.runForMillis(2_000);
+        node.holdDown(true);
+        node.replaceDevice(false);
+        node.release();
+        script.healLinks();
+        script.runForMillis(20_000);
     }
 
     private static void restartOnNewDisk(SimulatedNode node) {
