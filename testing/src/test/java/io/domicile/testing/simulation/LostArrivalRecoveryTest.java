@@ -112,6 +112,41 @@ class LostArrivalRecoveryTest {
         });
     }
 
+    @Test
+    void erasureInDestinationWaitsForItsLostDisk() {
+        checkErasureWaitsForLostDisk(US);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A claim does not transfer the wait for the destination's disks",
+            withExceptions = AssertionError.class)
+    void erasureAfterClaimWaitsForLostDiskOfDestination() {
+        checkErasureWaitsForLostDisk(EU);
+    }
+
+    private static void checkErasureWaitsForLostDisk(int erasingJurisdiction) {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            Runnable endLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            SimulatedNode replaced = script.getNode(US, 2);
+            replaced.holdDown(true);
+            replaced.replaceDevice(false);
+            replaced.release();
+            script.recoverJurisdiction(US, endLoss);
+            if (erasingJurisdiction == EU) {
+                recoverFromSnapshots(script, EU, sourceSnapshots);
+            }
+
+            int attempt = RegionRecoveryTest.startErasure(script, erasingJurisdiction);
+            script.runForMillis(20_000);
+
+            assertThat(script.getMove(erasingJurisdiction, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+        });
+    }
+
     private static void recoverDuringUnfinishedMove(FaultScript script) {
         List<SimulatedDisk.Snapshot> issuerSnapshots = takeSnapshots(script, EU);
         List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
