@@ -6,8 +6,8 @@
 
 **Cause.** The node ended every retry loop on the catalog as `unavailable`, also after a write that had succeeded or had an unknown outcome. The command line did the same for a request without a response, and reported only the last node's refusal.
 
-**Fix.** Both count the attempts that may have written, and after one they report every failure as `outcome_unknown`. The same mistake elsewhere, fixed without tests of their own: `node drain --wait` and a keyed `customer move --wait` now wait through an outage, and a file that cannot be written after a change is `io_error`.
+**Fix.** Both count the attempts that may have written, and after one they report every failure as `outcome_unknown`. The same mistake elsewhere: `node drain --wait` and a keyed `customer move --wait` now wait through an outage, and a file that cannot be written after a change is `io_error`.
 
-**Test.** `CatalogSessionTest`, `AdminClientTest`.
+**Test.** `CatalogSessionTest`, `AdminClientTest`, `CommandOutcomeIT`. The keyed move has no test of its own.
 
 **Cost.** None.

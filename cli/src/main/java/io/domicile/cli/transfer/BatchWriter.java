@@ -82,6 +82,10 @@ class BatchWriter {
         String customerId = batch.target().customerId();
         boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
                 && createCustomer(client.asBlocking(), customerId, home);
+        // A move refuses the pin but not the records, and a rejected line must write no record.
+        if (batch.target().pinned()) {
+            client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
+        }
         if (!batch.operations().isEmpty()) {
             ConditionalPuts.writeRecords(
                     (operations, options) -> client.asBlocking().transact(customerId, operations, options),
@@ -91,9 +95,6 @@ class BatchWriter {
             // The cheapest request that fails unless the customer resides in the client's jurisdiction.
             client.asBlocking()
                     .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
-        }
-        if (batch.target().pinned()) {
-            client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
         }
         return batch;
     }

@@ -24,8 +24,12 @@ record CommandResult(int exitCode, String stdout, String stderr) {
 
     /** Runs the command line without the cost of a new JVM. Nodes that it starts are still separate processes. */
     static CommandResult runInProcess(String... arguments) {
+        return runInProcess(new ByteArrayOutputStream(), arguments);
+    }
+
+    /** Like {@link #runInProcess(String...)}; another thread can read the progress in {@code stderr}. */
+    static CommandResult runInProcess(ByteArrayOutputStream stderr, String... arguments) {
         ByteArrayOutputStream stdout = new ByteArrayOutputStream();
-        ByteArrayOutputStream stderr = new ByteArrayOutputStream();
         Console console = new Console(
                 InputStream.nullInputStream(),
                 new PrintStream(stdout, true, UTF_8),
