@@ -14,9 +14,11 @@ The first attempt used only committed releases, and missed those that a restarte
 Naming every node was rejected by reasoning: each group would keep one signed release per node of the jurisdiction. So was a report of the
 unfinished erasures, because a shard forgets them at a restart between its checkpoint and its purge.
 
-**Open.** A replica move that began and was reverted after the surviving copies leaves no trace in the map or the logs, if the region is back on the replica that they know.
-Its target is then still omitted: `moveWaitsForErasingDiskOfRevertedReplicaMove` is expected to fail.
+That still omitted the target of a replica move that began and was reverted after the surviving copies, which leaves no trace in the map or the logs.
+So each shard also keeps the partitions of which it has ever dropped a replica, and the plan names its disk for those. The set is never reduced, and every
+checkpoint carries it, so no restart can forget an unfinished erasure. The first two rules stay, for disks of earlier releases and damaged logs.
 
-**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForReleasedDiskThatWasCopiedDuringErasure` and `moveWaitsForErasingDiskThatNoSurvivingLogNames`.
+**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForReleasedDiskThatWasCopiedDuringErasure`, `moveWaitsForErasingDiskThatNoSurvivingLogNames`
+and `moveWaitsForErasingDiskOfRevertedReplicaMove`.
 
-**Cost.** After a recovery, moves and erasures wait for one full purge on each of those nodes.
+**Cost.** After a recovery, moves and erasures wait for one full purge on each of those nodes. `IncarnationState` and `RecoveryStatus` have the field `dropped_partitions`.

@@ -9,7 +9,7 @@ recovered from copies that had the customer. It erased the records, referred to 
 newest location has records.
 
 **Fix.** A reconciliation that has the newest complete copy sends an `OwnershipClaim` to the lost home, and repeats its page from
-that customer. The lost home replaces its mark by a hint with the next attempt, unless it has erased the customer or granted another
+that customer. The lost home replaces its mark by a move with the next attempt, unless it has erased the customer or granted another
 claim. The ordinary rule then keeps the records. A leader that is itself reconciling grants claims for the digests that it has passed.
 All leaders proceed in the order of digests, so the lowest waiting claim is always granted.
 
@@ -21,9 +21,16 @@ All leaders proceed in the order of digests, so the lowest waiting claim is alwa
 **Tests.** `LostArrivalRecoveryTest`. Three of its tests failed before the fix. Another checks that an erasure at the
 lost home holds. None makes two recoveries claim from each other.
 
-**Cost.** A new border message, and `CustomerSummary.lost`. The recovery waits until the lost home has committed the hint.
+**Cost.** A new border message, and `CustomerSummary.lost`. The recovery waits until the lost home has committed the move.
 
-**Not covered.** No claim is sent while the lost home has an unfinished move from a third jurisdiction, because a later erasure would
-not wait for that jurisdiction's disks. The restored records are then erased, and the customer is listed as lost.
-`copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished` is expected to fail. A restored copy is also
-erased if the newest home has not yet found its loss; that home then lists the customer.
+**Two cases that the first fix left.** In both, the customer had moved from eu to br and on to us, and eu erased its restored records.
+
+| Case | Fix | Test |
+|---|---|---|
+| The move from br was unfinished. No claim was sent, because a later erasure would not have waited for the disks of br. | [The grant is a move](bug-claim-ignores-lost-disks.md), which waits for them. | `copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished` |
+| us was reconciling too, and had not reached the customer, so it had no mark to claim. | An inventory reply has its group's cursor. eu repeats the page while the newest home has no complete copy and has not passed the customer. | `copyIsServedIfItsJurisdictionReconcilesBeforeLastDestination` |
+
+Waiting until us has finished its reconciliation was rejected by reasoning: two recoveries could wait for each other over different customers.
+With the cursor, a leader waits only for one that is stopped at a lower digest.
+
+A restored copy is still erased if its customer's home has the records at that time, and loses them later.

@@ -67,12 +67,11 @@ final class Destination {
     }
 
     void receiveOwnershipClaim(OwnedCustomer customer, BorderMessage message) {
-        Placement granted = OwnershipClaims.grantClaim(
-                customer.getPlacement(), message.getAttempt(), border.getJurisdiction(message.getOriginNodeId()));
-        if (granted != null && customer.admitsErasure()) {
-            Change.Builder change = customer.createChange();
-            change.getHeaderBuilder().setPlacement(granted);
-            customer.propose(change, Completion.IGNORE);
+        Placement placement = customer.getPlacement();
+        if (OwnershipClaims.isGrantable(placement, message.getAttempt()) && customer.admitsErasure()) {
+            String claimant = border.getJurisdiction(message.getOriginNodeId());
+            customer.propose(
+                    OwnershipClaims.grantClaim(customer.createChange(), placement, claimant), Completion.IGNORE);
         }
     }
 

@@ -1,24 +1,33 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.Moves;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Transfers a lost customer to a recovering jurisdiction that has restored records of it. The jurisdiction that has lost it
- * is its home, and can erase it, until it commits a hint to the claimant. Only that hint lets the claimant serve it.
+ * is its home, and can erase it, until it commits a move to the claimant. Only that move lets the claimant serve it. The
+ * claimant's later moves and erasures wait for it, and so for the disks of all earlier homes.
  */
 public final class OwnershipClaims {
     private OwnershipClaims() {}
 
-    /** Returns {@code placement} with a hint to {@code claimant}, or null unless it is lost at {@code attempt}. */
-    public static @Nullable Placement grantClaim(Placement placement, int attempt, String claimant) {
-        if (!placement.getLost() || placement.getAttempt() != attempt) {
-            return null;
-        }
-        return placement.toBuilder()
-                .clearLost()
-                .setAttempt(attempt + 1)
-                .setHintJurisdiction(claimant)
-                .build();
+    /** Returns whether the customer of {@code placement} is lost at {@code attempt}. */
+    public static boolean isGrantable(Placement placement, int attempt) {
+        return placement.getLost() && placement.getAttempt() == attempt;
+    }
+
+    /** Makes {@code change} commit a move of the lost customer to {@code claimant}. */
+    public static Change.Builder grantClaim(Change.Builder change, Placement placement, String claimant) {
+        return Moves.commit(
+                change,
+                placement,
+                Move.newBuilder()
+                        .setAttempt(placement.getAttempt() + 1)
+                        .setDestinationJurisdiction(claimant)
+                        .setArrivalAttempt(placement.getArrivalAttempt())
+                        .setGrantsClaim(true)
+                        .build());
     }
 }

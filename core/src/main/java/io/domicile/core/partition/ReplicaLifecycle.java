@@ -112,7 +112,10 @@ public final class ReplicaLifecycle {
         }
         switch (record.getBodyCase()) {
             case PREVIOUS_REPLICA_ID -> reopenReplica(partition, record.getReplicaId());
-            case ERASES_REPLICA -> partitions.remove(partition);
+            case ERASES_REPLICA -> {
+                partitions.remove(partition);
+                incarnations.addDroppedPartition(partition.getIndex());
+            }
             default ->
                 GroupStorage.replayRecord(
                         record, partition.getGroup(record.getHome()).getReplayer());
@@ -146,7 +149,10 @@ public final class ReplicaLifecycle {
             }
             if (assigned != null && assigned.id() <= Topology.REGION_COUNT) {
                 open(index, assigned.id());
-            } else if (assigned != null || hasData(index)) {
+            } else if (hasData(index)) {
+                incarnations.addDroppedPartition(index);
+                erase(index);
+            } else if (assigned != null) {
                 erase(index);
             }
         }
@@ -180,6 +186,7 @@ public final class ReplicaLifecycle {
         durability.append(createRecord(index, partition.getReplicas().getLocalId())
                 .setErasesReplica(true)
                 .build());
+        incarnations.addDroppedPartition(index);
         droppingPartitions.add(index);
         durability.runWhenDurable(() -> {
             droppingPartitions.remove(index);

@@ -79,26 +79,6 @@ final class CustomerResolver {
                 .toList();
     }
 
-    /** Finds the newest home of the customer, if it has lost the records and {@code header} has the newest complete copy. */
-    static @Nullable ForeignRecord findLostHome(
-            String jurisdiction, CustomerHeader header, List<ForeignRecord> records) {
-        Location local = Location.deduce(header, jurisdiction);
-        boolean hasCompleteCopy =
-                Customers.isResident(header) || header.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED;
-        if (local == null
-                || !hasCompleteCopy
-                || records.stream().anyMatch(record -> record.hasRestoredCopyAfter(header.getGeneration()))) {
-            return null;
-        }
-        int newestAttempt =
-                records.stream().mapToInt(record -> record.location().attempt()).reduce(local.attempt(), Math::max);
-        return records.stream()
-                .filter(record ->
-                        record.summary().getLost() && record.location().attempt() == newestAttempt)
-                .findFirst()
-                .orElse(null);
-    }
-
     private static boolean hasOtherSource(int attempt, ForeignRecord destination, List<ForeignRecord> records) {
         return destination.summary().getOtherSourceAttemptsList().contains(attempt)
                 || records.stream()

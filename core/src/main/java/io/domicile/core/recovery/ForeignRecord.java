@@ -50,9 +50,11 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
 
     /** Returns whether this jurisdiction is recovering, and has complete records from an arrival after {@code generation}. */
     boolean hasRestoredCopyAfter(int generation) {
-        return summary.getReconciling()
-                && summary.getGeneration() > generation
-                && (isResident() || isPrepared(summary.getGeneration()));
+        return summary.getReconciling() && summary.getGeneration() > generation && hasCompleteCopy();
+    }
+
+    boolean hasCompleteCopy() {
+        return isResident() || isPrepared(summary.getGeneration());
     }
 
     boolean isPrepared(int attempt) {

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
@@ -38,6 +39,10 @@ final class InventoryPage {
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
+
+    /** For each jurisdiction that reconciles, the lowest cursor of its three groups. */
+    private final Map<String, Digest> cursors = new TreeMap<>();
+
     private Digest last;
     private long resendMillis;
 
@@ -83,6 +88,14 @@ final class InventoryPage {
 
     Set<String> getReconcilingJurisdictions() {
         return reconcilingJurisdictions;
+    }
+
+    /** Lists the jurisdictions that had not reconciled {@code digest} when they answered. */
+    List<String> listUnreconciledJurisdictions(Digest digest) {
+        return cursors.entrySet().stream()
+                .filter(entry -> entry.getValue().compareTo(digest) <= 0)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
@@ -135,6 +148,12 @@ final class InventoryPage {
         }
         if (reply.getReconciling()) {
             reconcilingJurisdictions.add(jurisdiction);
+        }
+        if (reply.hasCursorDigestHigh()) {
+            cursors.merge(
+                    jurisdiction,
+                    new Digest(reply.getCursorDigestHigh(), reply.getCursorDigestLow()),
+                    BinaryOperator.minBy(Digest::compareTo));
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {

@@ -22,7 +22,9 @@ import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a recovering jurisdiction what this one has committed about the customers that have taken part in a move,
@@ -43,12 +45,14 @@ final class InventoryResponder {
 
     private record QueryKey(long queryId, RaftGroup group) {}
 
+    /** The entries up to {@code index} reconcile every customer before {@code cursor}. */
     private record PendingQuery(
             BorderMessage message,
             Partition partition,
             RaftGroup group,
             Leader leader,
             long index,
+            @Nullable Digest cursor,
             long arrivalMillis) {}
 
     private final LocalShard localShard;
@@ -58,11 +62,15 @@ final class InventoryResponder {
     private final Customers customers;
     private final Border border;
     private final Predicate<RaftGroup> hasAllCustomers;
+    private final BiFunction<Partition, RaftGroup, @Nullable Digest> cursorFinder;
 
     /** A repeated query replaces the earlier one, and keeps its position. */
     private final LinkedHashMap<QueryKey, PendingQuery> queries = new LinkedHashMap<>();
 
-    /** {@code hasAllCustomers} is false for a group that is itself recovering, until its leader has merged its peers. */
+    /**
+     * {@code hasAllCustomers} is false for a group that is itself recovering, until its leader has merged its peers. {@code
+     * cursorFinder} returns the first digest that a group has yet to reconcile, or null.
+     */
     InventoryResponder(
             LocalShard localShard,
             ShardSettings settings,
@@ -70,7 +78,8 @@ final class InventoryResponder {
             Partitions partitions,
             Customers customers,
             Border border,
-            Predicate<RaftGroup> hasAllCustomers) {
+            Predicate<RaftGroup> hasAllCustomers,
+            BiFunction<Partition, RaftGroup, @Nullable Digest> cursorFinder) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
@@ -78,6 +87,7 @@ final class InventoryResponder {
         this.customers = customers;
         this.border = border;
         this.hasAllCustomers = hasAllCustomers;
+        this.cursorFinder = cursorFinder;
     }
 
     /** Returns how many customers one step of a reconciliation covers at most. */
@@ -94,7 +104,10 @@ final class InventoryResponder {
                     && leader != null
                     && (queries.size() < MAX_PENDING_QUERIES || queries.containsKey(key))) {
                 long lastIndex = group.getLastIndex();
-                queries.put(key, new PendingQuery(message, partition, group, leader, lastIndex, clock.getNowMillis()));
+                Digest cursor = cursorFinder.apply(partition, group);
+                queries.put(
+                        key,
+                        new PendingQuery(message, partition, group, leader, lastIndex, cursor, clock.getNowMillis()));
             }
         }
     }
@@ -125,6 +138,10 @@ final class InventoryResponder {
                 .setQueryId(query.message().getInventoryQuery().getQueryId())
                 .setHome(query.group().getHome())
                 .setReconciling(query.partition().isReconciling());
+        Digest cursor = query.cursor();
+        if (cursor != null) {
+            reply.setCursorDigestHigh(cursor.high()).setCursorDigestLow(cursor.low());
+        }
         Digest last = localShard.getTopology().getLastDigest(query.partition().getIndex());
         List<RecordStore.IndexEntry> page =
                 customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));
@@ -202,7 +219,8 @@ final class InventoryResponder {
                     .setAttempt(move.getAttempt())
                     .setState(move.getState())
                     .setInbound(move.getInbound())
-                    .setReconciled(move.getIncarnation() > 0)
+                    .setReconciled(move.getIncarnation() > 0 || move.getGrantsClaim())
+                    .setGrantsClaim(move.getGrantsClaim())
                     .setArrivalAttempt(move.getArrivalAttempt())
                     .setToRequester(move.getDestinationJurisdiction().equals(requester)));
         }

@@ -195,7 +195,12 @@ final class PartitionSurvey {
                 .collect(Collectors.toSet());
         return reports.stream()
                 .filter(report -> !isListed(report.nodeId())
-                        && (releasedNodeIds.contains(report.nodeId()) || changedRegions.contains(report.region())));
+                        && (report.status()
+                                        .getRecovery()
+                                        .getDroppedPartitionsList()
+                                        .contains(partition)
+                                || releasedNodeIds.contains(report.nodeId())
+                                || changedRegions.contains(report.region())));
     }
 
     private boolean isVoterInNewestLogs(Topology.Replica replica) {

@@ -138,6 +138,11 @@ final class Reconciliation {
         return hasAllCustomers;
     }
 
+    @Nullable
+    Digest getCursor() {
+        return cursor;
+    }
+
     List<String> listAwaitedJurisdictions() {
         return page == null ? List.of() : page.listAwaitedJurisdictions();
     }
@@ -159,16 +164,20 @@ final class Reconciliation {
             return;
         }
         CustomerHeader header = customers.getHeader(digest);
-        Placement granted = OwnershipClaims.grantClaim(header.getPlacement(), message.getAttempt(), claimant);
-        if (granted != null && granted.getHome() == group.getHome()) {
-            proposeChange(Change.newBuilder()
-                    .setDigestHigh(digest.high())
-                    .setDigestLow(digest.low())
-                    .setHeader(header.toBuilder()
-                            .setSequence(header.getSequence() + 1)
-                            .setPlacement(granted))
-                    .build());
+        Placement placement = header.getPlacement();
+        if (OwnershipClaims.isGrantable(placement, message.getAttempt()) && placement.getHome() == group.getHome()) {
+            Change.Builder change = createChange(digest, header);
+            change.getHeaderBuilder().setSequence(header.getSequence() + 1);
+            proposeChange(
+                    OwnershipClaims.grantClaim(change, placement, claimant).build());
         }
+    }
+
+    private static Change.Builder createChange(Digest digest, CustomerHeader header) {
+        return Change.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(header.toBuilder().clearPlacement());
     }
 
     private boolean isReadyToPropose() {
@@ -252,7 +261,7 @@ final class Reconciliation {
         Digest firstClaimed = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             List<ForeignRecord> records = complete.getRecords(digest);
-            if (tryClaimOwnership(digest, records) && firstClaimed == null) {
+            if (tryClaimOwnership(digest, records, complete) && firstClaimed == null) {
                 firstClaimed = digest;
             } else if (firstClaimed == null) {
                 reconcileCustomer(digest, records, erasures, complete);
@@ -267,20 +276,24 @@ final class Reconciliation {
     }
 
     /**
-     * Returns whether the customer must wait for a claim. None is sent while the lost home waits for the disks of a third
-     * jurisdiction, because a later erasure here would not wait for them.
+     * Returns whether the customer must wait, because the records here may be its last copy. Its newest home has either
+     * lost it and gets a claim, or has yet to find that out.
      */
-    private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records) {
+    private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records, InventoryPage complete) {
         if (records.isEmpty()) {
             return false;
         }
         CustomerHeader header = customers.getHeader(digest);
-        ForeignRecord lostHome =
-                CustomerResolver.findLostHome(localShard.getJurisdiction().name(), header, records);
-        if (lostHome == null
-                || header.getPlacement().getHome() != group.getHome()
-                || lostHome.summary().getOtherSourceAttemptsCount() > 0) {
+        if (header.getPlacement().getHome() != group.getHome()) {
             return false;
+        }
+        LastCopy lastCopy = LastCopy.findCandidate(localShard.getJurisdiction().name(), header, records);
+        if (lastCopy == null) {
+            return false;
+        }
+        ForeignRecord lostHome = lastCopy.findLostHome();
+        if (lostHome == null) {
+            return complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
         }
         border.sendToReplicas(
                 lostHome.jurisdiction(),
@@ -337,10 +350,7 @@ final class Reconciliation {
         boolean wasErased =
                 erasures.local().contains(digest) || witnessed.local().contains(digest);
         CustomerHeader header = customers.getHeader(digest);
-        Change.Builder change = Change.newBuilder()
-                .setDigestHigh(digest.high())
-                .setDigestLow(digest.low())
-                .setHeader(header.toBuilder().clearPlacement());
+        Change.Builder change = createChange(digest, header);
         // Only a group that serves can have changed the customer meanwhile, and it did so on newer facts than the
         // page's.
         if (header.getPlacement().getHome() != group.getHome()
@@ -385,11 +395,8 @@ final class Reconciliation {
                 .clearErasingJurisdictions()
                 .addAllErasingJurisdictions(erasingJurisdictions);
         proposeChange(change.build());
+        undoneMoves.checkReconciledHeader(digest, change.getHeader(), records);
         reportOutcome(digest, change.getHeader(), outcome);
-        if (!hint.isEmpty()
-                && CustomerResolver.findLostHome(localShard.getJurisdiction().name(), header, records) != null) {
-            lossListener.accept(digest.toString());
-        }
     }
 
     private void proposeChange(Change change) {
@@ -397,7 +404,6 @@ final class Reconciliation {
     }
 
     private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
-        undoneMoves.checkReconciledHeader(digest, header);
         switch (outcome) {
             case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
             case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);

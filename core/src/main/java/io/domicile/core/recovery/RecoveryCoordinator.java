@@ -100,7 +100,7 @@ public final class RecoveryCoordinator {
         writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
         planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
         responder = new InventoryResponder(
-                localShard, settings, clock, partitions, customers, border, this::hasAllCustomers);
+                localShard, settings, clock, partitions, customers, border, this::hasAllCustomers, this::findCursor);
         undoneMoves = new UndoneMoves(localShard);
         reconciliationFactory = (partition, group, leader) -> new Reconciliation(
                 localShard,
@@ -275,6 +275,7 @@ public final class RecoveryCoordinator {
                 .addAllUnknownNodeIds(listUnknownNodeIds())
                 .addAllPlans(incarnations.listPlans())
                 .addAllReleasedDisks(listReleasedDisks())
+                .addAllDroppedPartitions(incarnations.listDroppedPartitions())
                 .addAllWitnessedDiskIds(witnesses.getWitnessedDiskIds())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
@@ -333,6 +334,16 @@ public final class RecoveryCoordinator {
     private boolean hasAllCustomers(RaftGroup group) {
         Reconciliation reconciliation = reconciliations.get(group.getLeader());
         return !group.getMembership().getReconciling() || (reconciliation != null && reconciliation.hasAllCustomers());
+    }
+
+    private @Nullable Digest findCursor(Partition partition, RaftGroup group) {
+        if (!group.getMembership().getReconciling()) {
+            return null;
+        }
+        Reconciliation reconciliation = reconciliations.get(group.getLeader());
+        return reconciliation != null
+                ? reconciliation.getCursor()
+                : localShard.getTopology().getFirstDigest(partition.getIndex());
     }
 
     private void reportUnrepeatedErasure(Digest digest) {

@@ -276,7 +276,7 @@ final class PlacementCommands {
             return null;
         }
         Move move = Moves.find(customer.getPlacement(), customer.getPlacement().getAttempt());
-        if (move == null || !Moves.isCommitted(move) || !isSameMove(move, command)) {
+        if (move == null || !Moves.isCommitted(move) || move.getGrantsClaim() || !isSameMove(move, command)) {
             return null;
         }
         boolean isNew = !Requests.isErase(request)

@@ -126,6 +126,18 @@ public final class Incarnations {
         update(next);
     }
 
+    /** Lists the partitions of which this disk has ever begun to erase a replica. */
+    public List<Integer> listDroppedPartitions() {
+        return state.getDroppedPartitionsList();
+    }
+
+    /** Appends no record: replay finds the dropped replica until the next checkpoint, which persists the state. */
+    public void addDroppedPartition(int partition) {
+        if (!listDroppedPartitions().contains(partition)) {
+            state = state.toBuilder().addDroppedPartitions(partition).build();
+        }
+    }
+
     public void restore(IncarnationState persisted) {
         state = persisted;
     }

@@ -14,7 +14,6 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered destination has lost an arrival. An earlier home is then restored from a copy that has the records. */
 class LostArrivalRecoveryTest {
@@ -23,14 +22,11 @@ class LostArrivalRecoveryTest {
         FaultScript.run(script -> {
             List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
             MoveId moveId = moveAndLoseArrival(script, EU);
-            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
-            operator.movesAbroad.add(moveId);
+            script.cluster.getRecoveryOperator(EU).movesAbroad.add(moveId);
 
             recoverFromSnapshots(script, EU, snapshots);
 
-            assertThat(operator.listReports())
-                    .flatMap(report -> report.status().getRecovery().getUndoneMovesList())
-                    .containsOnly(moveId.toString());
+            assertThat(listUndoneMoves(script)).containsOnly(moveId.toString());
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
@@ -90,22 +86,39 @@ class LostArrivalRecoveryTest {
     }
 
     @Test
-    void copyIsListedAsLostWhileMoveFromThirdJurisdictionIsUnfinished() {
+    void copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished() {
         FaultScript.run(script -> {
             recoverDuringUnfinishedMove(script);
 
-            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers)
-                    .containsOnly(script.customer.digest().toString());
+            assertThat(getHint(script, US)).isEqualTo("eu");
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers).isEmpty();
+            assertThat(listUndoneMoves(script)).containsOnly(new MoveId(script.customer.digest(), 2).toString());
+            checkErasureWaitsFor(script, EU, script.getNode(BR, 2)::release);
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A claim cannot transfer the wait for a third jurisdiction's disks",
-            withExceptions = AssertionError.class)
-    void copyIsServedWhileMoveFromThirdJurisdictionIsUnfinished() {
+    void copyIsServedIfItsJurisdictionReconcilesBeforeLastDestination() {
         FaultScript.run(script -> {
-            recoverDuringUnfinishedMove(script);
+            List<SimulatedDisk.Snapshot> issuerSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+            Runnable endIssuerLoss = restoreSnapshots(script, EU, issuerSnapshots, true);
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+            operator.start();
+            script.waitUntil(() -> operator.listReports().stream()
+                    .anyMatch(report -> report.status().getRecovery().getStarted()));
+            // Without the inventory of br, us answers queries but resolves no customer.
+            script.cutLinks((from, to) -> from.jurisdiction == BR && to.jurisdiction == US);
+
+            script.cluster.getRecoveryOperator(EU).start();
+            script.runForMillis(15_000);
+            script.healLinks();
+            script.recoverJurisdiction(US, endDestinationLoss);
+            endIssuerLoss.run();
 
             assertThat(getHint(script, US)).isEqualTo("eu");
             assertThat(script.read(EU, "key")).isEqualTo("old");
@@ -113,38 +126,76 @@ class LostArrivalRecoveryTest {
     }
 
     @Test
-    void erasureInDestinationWaitsForItsLostDisk() {
-        checkErasureWaitsForLostDisk(US);
+    void erasureAfterClaimWaitsForUnfinishedMoveToClaimant() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            SimulatedNode replaced = script.getNode(EU, 2);
+            Device lostDevice = replaced.getDevice();
+            replaceDisk(replaced);
+            script.waitUntilSettled();
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_ERASING);
+            script.write(BR, "key", "new");
+            List<SimulatedDisk.Snapshot> claimantSnapshots = takeSnapshots(script, BR);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_ERASING);
+            recoverFromSnapshots(script, US, destinationSnapshots);
+
+            recoverFromSnapshots(script, BR, claimantSnapshots);
+
+            assertThat(script.read(BR, "key")).isEqualTo("new");
+            checkErasureWaitsFor(script, BR, () -> {
+                lostDevice.retired = true;
+                script.cluster.getRecoveryOperator(EU).start();
+            });
+        });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A claim does not transfer the wait for the destination's disks",
-            withExceptions = AssertionError.class)
-    void erasureAfterClaimWaitsForLostDiskOfDestination() {
-        checkErasureWaitsForLostDisk(EU);
+    void erasureInDestinationWaitsForItsLostDisk() {
+        FaultScript.run(script -> {
+            Device lostDevice = moveAndLoseArrivalWithDisk(script);
+
+            checkErasureWaitsFor(script, US, () -> lostDevice.retired = true);
+        });
     }
 
-    private static void checkErasureWaitsForLostDisk(int erasingJurisdiction) {
+    @Test
+    void erasureAfterClaimWaitsForLostDiskOfDestination() {
         FaultScript.run(script -> {
-            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
-            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            Runnable endLoss = restoreSnapshots(script, US, destinationSnapshots, true);
-            SimulatedNode replaced = script.getNode(US, 2);
-            replaced.holdDown(true);
-            replaced.replaceDevice(false);
-            replaced.release();
-            script.recoverJurisdiction(US, endLoss);
-            if (erasingJurisdiction == EU) {
-                recoverFromSnapshots(script, EU, sourceSnapshots);
-            }
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
+            Device lostDevice = moveAndLoseArrivalWithDisk(script);
+            recoverFromSnapshots(script, EU, snapshots);
 
-            int attempt = RegionRecoveryTest.startErasure(script, erasingJurisdiction);
-            script.runForMillis(20_000);
-
-            assertThat(script.getMove(erasingJurisdiction, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            checkErasureWaitsFor(script, EU, () -> lostDevice.retired = true);
         });
+    }
+
+    /** Requires that an erasure in {@code jurisdiction} is done after {@code unblockErasure} has run, and not before. */
+    private static void checkErasureWaitsFor(FaultScript script, int jurisdiction, Runnable unblockErasure) {
+        int attempt = RegionRecoveryTest.startErasure(script, jurisdiction);
+        script.runForMillis(20_000);
+        assertThat(script.getMove(jurisdiction, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+
+        unblockErasure.run();
+        script.waitForMoveReport(jurisdiction, attempt, MoveState.MOVE_STATE_DONE);
+    }
+
+    /** Returns the lost disk of us, which holds the customer and is not retired. */
+    private static Device moveAndLoseArrivalWithDisk(FaultScript script) {
+        List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, US);
+        script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        SimulatedNode replaced = script.getNode(US, 2);
+        Device lostDevice = replaced.getDevice();
+        assertThat(lostDevice.containsMarker(script.customer)).isTrue();
+        Runnable endLoss = restoreSnapshots(script, US, snapshots, true);
+        replaceDisk(replaced);
+        script.recoverJurisdiction(US, endLoss);
+        return lostDevice;
+    }
+
+    private static void replaceDisk(SimulatedNode node) {
+        node.holdDown(true);
+        node.replaceDevice(false);
+        node.release();
     }
 
     private static void recoverDuringUnfinishedMove(FaultScript script) {
@@ -160,7 +211,6 @@ class LostArrivalRecoveryTest {
             script.runForMillis(15_000);
             endLoss.run();
         }
-        script.getNode(BR, 2).release();
     }
 
     private static MoveId moveAndLoseArrival(FaultScript script, int source) {
@@ -175,6 +225,12 @@ class LostArrivalRecoveryTest {
     private static void recoverFromSnapshots(
             FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {
         script.recoverJurisdiction(jurisdiction, restoreSnapshots(script, jurisdiction, snapshots, true));
+    }
+
+    private static List<String> listUndoneMoves(FaultScript script) {
+        return script.cluster.getRecoveryOperator(EU).listReports().stream()
+                .flatMap(report -> report.status().getRecovery().getUndoneMovesList().stream())
+                .toList();
     }
 
     private static String getHint(FaultScript script, int jurisdiction) {

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Losses of state while the map and the logs name different replicas. */
 class RecoveryAfterNodeChangeTest {
@@ -422,9 +421,6 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Neither the map nor a surviving log shows a reverted move",
-            withExceptions = AssertionError.class)
     void moveWaitsForErasingDiskOfRevertedReplicaMove() {
         runScript(() -> {
             List<Copy> copies = new ArrayList<>(takeCopies(firstNodes));

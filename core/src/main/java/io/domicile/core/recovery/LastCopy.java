@@ -1,0 +1,42 @@
+package io.domicile.core.recovery;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Residence;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Restored records that are the customer's last copy if its home after {@code newestAttempt} has lost it. */
+record LastCopy(int newestAttempt, List<ForeignRecord> records) {
+    /** Returns null unless {@code header} has a complete copy, and no other recovering jurisdiction has a newer one. */
+    static @Nullable LastCopy findCandidate(String jurisdiction, CustomerHeader header, List<ForeignRecord> records) {
+        Location local = Location.deduce(header, jurisdiction);
+        boolean hasCompleteCopy =
+                Customers.isResident(header) || header.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED;
+        if (local == null
+                || !hasCompleteCopy
+                || records.stream().anyMatch(record -> record.hasRestoredCopyAfter(header.getGeneration()))) {
+            return null;
+        }
+        return new LastCopy(
+                records.stream().mapToInt(record -> record.location().attempt()).reduce(local.attempt(), Math::max),
+                records);
+    }
+
+    /** Finds the newest home, if it has marked the customer as lost. */
+    @Nullable
+    ForeignRecord findLostHome() {
+        return records.stream()
+                .filter(record ->
+                        record.summary().getLost() && record.location().attempt() == newestAttempt)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether {@code jurisdiction} is the newest home, and reports no complete copy. */
+    boolean isHomeWithoutRecords(String jurisdiction) {
+        return records.stream().anyMatch(record -> record.location().equals(new Location(newestAttempt, jurisdiction)))
+                && records.stream()
+                        .noneMatch(record -> record.jurisdiction().equals(jurisdiction) && record.hasCompleteCopy());
+    }
+}
