@@ -51,7 +51,7 @@ final class RegionRecovery {
      * @param repeatedErasures the erasures in the given files that hold
      * @param reerasedCustomers the customers who were erased again, by those files or by a witness
      * @param lostCustomers each by its digest, or by the id of the move that brought it
-     * @param undoneMoves the ids of the moves in the given receipts that both of their ends have lost
+     * @param undoneMoves the ids of the moves that their destination has lost, and whose customers live here again
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      * @param customersWithGaps the digests of customers who have lost earlier writes and kept later ones
