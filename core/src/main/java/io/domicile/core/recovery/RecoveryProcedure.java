@@ -394,10 +394,20 @@ public final class RecoveryProcedure {
     private void requireOrderCoversLosses(List<Report> reports) {
         List<String> uncovered = listNodes(reports.stream()
                 .filter(report ->
-                        report.isRecovering() && report.status().getRecovery().getOrderedIncarnation() != incarnation));
+                        (report.isRecovering() && report.status().getRecovery().getOrderedIncarnation() != incarnation)
+                                || isLeadingWithoutPlan(report.status())));
         if (!uncovered.isEmpty()) {
             throw new BlockedException(uncovered + " lost state after the order; repeat the command");
         }
+    }
+
+    /** A disk that was replaced after the order can regain its trust and win an election, but cannot reconcile. */
+    private boolean isLeadingWithoutPlan(ShardStatus status) {
+        return status.getRecovery().getIncarnation() == incarnation
+                && status.getGroupsList().stream()
+                        .filter(group -> group.getLeading() && group.getReconciling() && !group.getEndsReconciliation())
+                        .anyMatch(group -> status.getRecovery().getPlansList().stream()
+                                .noneMatch(plan -> plan.getPartition() == group.getPartition()));
     }
 
     private static List<String> listNodes(Stream<Report> reports) {
