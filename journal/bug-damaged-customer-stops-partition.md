@@ -14,7 +14,7 @@ commit times out.
 rejected: it destroys an intact older state, and lets the replica acknowledge changes that it does not keep.
 
 The two replicas now drop entries that the absent one has, but does not know to be committed. They can be the customer's last intact
-copy. So a log's base also lists where earlier terms ended, for up to 1,024 terms, and a merge first commits the local entries that this covers.
+copy. So a log's base also lists where earlier terms ended, for a [bounded number of terms](bug-term-history-drops-needed-terms.md), and a merge first commits the local entries that this covers.
 
 `accepts_writes` no longer counts a replica that must finish a merge first.
 

@@ -1,14 +1,15 @@
 package io.domicile.core.raft;
 
 import io.domicile.protocol.wire.TermEnd;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Where the terms of a log's dropped entries ended. From that, an absent replica learns which of its entries were committed. */
 final class TermHistory {
-    private static final int MAX_TERM_COUNT = 1_024;
+    /** The number of terms kept at each end: a long absence begins among the oldest, and a short one among the newest. */
+    private static final int RETAINED_TERM_COUNT = 1_024;
 
-    private final ArrayDeque<TermEnd> termEnds = new ArrayDeque<>();
+    private final List<TermEnd> termEnds = new ArrayList<>();
 
     List<TermEnd> listTermEnds() {
         return List.copyOf(termEnds);
@@ -16,14 +17,14 @@ final class TermHistory {
 
     void addTermEnd(TermEnd termEnd) {
         termEnds.add(termEnd);
-        if (termEnds.size() > MAX_TERM_COUNT) {
-            termEnds.remove();
+        if (termEnds.size() > 2 * RETAINED_TERM_COUNT) {
+            termEnds.remove(RETAINED_TERM_COUNT);
         }
     }
 
     void removeBefore(long index) {
-        while (!termEnds.isEmpty() && termEnds.element().getIndex() < index) {
-            termEnds.remove();
+        while (!termEnds.isEmpty() && termEnds.getFirst().getIndex() < index) {
+            termEnds.removeFirst();
         }
     }
 }
