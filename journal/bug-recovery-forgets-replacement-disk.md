@@ -11,7 +11,7 @@ their receipts omitted that disk.
 runs. The command waits about 10 s for the witnesses.
 Asking in the survey of incarnations was rejected: with several nodes per region, that does not reach the witnesses.
 
-**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForLostReplacementDisk*` and `nodeGetsNoPlaceholderBesideIntactRegion`.
+**Tests.** `RecoveryAfterNodeChangeTest.moveWaitsForLostReplacementDisk*` and `nodeGetsNoPlaceholderBesideIntactRegion`; `RecoveryWitnessTest` checks the wait.
 The first version of the test failed with the fix too: its
 helper retired the lost disk when it installed an empty one.
 

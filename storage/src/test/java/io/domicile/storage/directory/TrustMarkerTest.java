@@ -210,10 +210,11 @@ class TrustMarkerTest {
     @ParameterizedTest
     @ValueSource(strings = {"true", "chmod -R go-rwx data", "find data -exec touch {} +", "cp -al data links"})
     void changeOfMetadataReplacesNeitherIdleNorUsedStore(String command) throws Exception {
+        writeLogOfFormat4();
         runShell("touch data && " + command);
         assertFullyTrusted();
 
-        changeStoreAfterBackup("touch $STORE/segment-1 && sleep 0.02 && " + command);
+        changeStoreBeforeUpgrade("touch $STORE/segment-1 && sleep 0.02 && " + command);
         assertFullyTrusted();
     }
 
@@ -221,8 +222,10 @@ class TrustMarkerTest {
     void storeOfCopyThatHasRecoveredIsNotReplaced() throws Exception {
         changeStoreAfterBackup("mv data original && cp -a original data");
         try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUntrusted()).isTrue();
             directory.markTrusted();
         }
+        writeLogOfFormat4();
 
         assertFullyTrusted();
     }
@@ -383,6 +386,11 @@ class TrustMarkerTest {
     /** Like {@link #changeStoreAfterBackup}, but a node has written the store again, and then a log of format 4. */
     private void changeStoreBeforeUpgrade(String command) throws Exception {
         changeStoreAfterBackup("echo new > $STORE/manifest-a");
+        writeLogOfFormat4();
+        runShell("STORE=data/shard-0/store && " + command);
+    }
+
+    private void writeLogOfFormat4() throws IOException {
         LogSettings settings = LogSettings.DEFAULT;
         ByteBuffer manifest = ByteBuffer.allocate(64)
                 .putInt(0x444D574C)
@@ -397,7 +405,6 @@ class TrustMarkerTest {
         for (Path file : TrustMarker.listEntries(path.resolve("shard-0/log"), "manifest-")) {
             Files.write(file, manifest.array());
         }
-        runShell("STORE=data/shard-0/store && " + command);
     }
 
     private void assertUpgradeIsRefused() {
