@@ -24,10 +24,8 @@ That first included the node's present disk, which they name once its first part
 Four seeds of `SimulationTest` showed it. The present disk is now ignored while it has state.
 
 Three more seeds then hung: a disk was replaced between the founding of two partitions, and its witnesses named the former one.
-A disk that has founded one partition now founds the others without its peers' confirmation (`remainingPartitionsAreFoundedAfterADiskIsReplaced`).
-
-**Open.** If the replaced disk was the only one among a partition's nodes that had founded anything, that partition does not form. The
-others see the same as after a repeated bootstrap. `jurisdictionFormsAfterTheDiskOfItsOnlyFounderIsReplaced` is expected to fail.
+A disk that had founded one partition then founded the others without its peers' confirmation. Both exceptions were
+[unsafe](bug-bootstrap-beside-lost-state.md), and the second was [not sufficient](bug-restored-disk-blocks-unfinished-bootstrap.md).
 
 **Limit.** If every jurisdiction has lost its volumes, or there is only one, nothing is left that remembers the first start. The files
 and messages are then those of a new cluster, so no fix is possible.

@@ -343,10 +343,9 @@ final class ShardComponents {
         return recovery.hasData() || !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty);
     }
 
-    /** The witnesses name the present disk as soon as its first partition is founded, which can precede the others. */
+    /** A store with customers beside an empty log is evidence of lost state too. */
     private boolean isConfirmedAsNew() {
-        return session.isConfirmedByWitnesses()
-                && witnesses.getWitnessedDiskIds().stream()
-                        .allMatch(diskId -> diskId == localShard.getDiskId() && hasReplicatedState());
+        return witnesses.isConfirmedAsNew()
+                && !(partitions.getGroups().stream().allMatch(RaftGroup::isEmpty) && recovery.hasData());
     }
 }

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A disk that was formatted for a new cluster may in fact replace a lost one, so it starts like any empty disk. It
  * becomes a first holder only if both other replicas answer that they are empty too, or one of them names this very disk
  * as a first holder. Otherwise it recovers from them, and the lost disk stays in the holder set under its own id.
+ *
+ * <p>The witnesses of three nodes confirm a bootstrap, which they no longer do once a disk with state is lost. So the disks
+ * store the confirmation, and each takes its first state only after another replica of each of its partitions has stored it.
  */
 public final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -41,11 +44,14 @@ public final class Bootstrap {
     /** The partitions whose first holder on this node was another disk. */
     private final BitSet replacedPartitions = new BitSet();
 
+    /** The partitions of which another replica has state, or has stored the confirmation. */
+    private final BitSet confirmedPartitions = new BitSet();
+
     private boolean hasLoggedWait;
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
-    /** {@code isConfirmedAsNew} tells whether all witnesses have answered that no disk of this node has had state. */
+    /** {@code isConfirmedAsNew} tells whether all witnesses have answered that this node has lost no state. */
     public Bootstrap(LocalShard localShard, Session session, Partitions partitions, BooleanSupplier isConfirmedAsNew) {
         this.isConfirmedAsNew = isConfirmedAsNew;
         this.localShard = localShard;
@@ -77,6 +83,7 @@ public final class Bootstrap {
             } else {
                 BootstrapQuery query = BootstrapQuery.newBuilder()
                         .setQueryId(computeQueryId(partition))
+                        .setBootstrapConfirmed(isBootstrapConfirmed())
                         .build();
                 partition
                         .getReplicas()
@@ -87,18 +94,25 @@ public final class Bootstrap {
     }
 
     public void receiveQuery(Partition partition, RemoteReplica from, BootstrapQuery query) {
+        if (query.getBootstrapConfirmed() && isFormattedForNewCluster() && isConfirmedAsNew.getAsBoolean()) {
+            session.recordBootstrapConfirmation();
+        }
         BootstrapReply.Builder reply = BootstrapReply.newBuilder()
                 .setQueryId(query.getQueryId())
                 .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
                 .setConfirmedAsNew(isConfirmedAsNew.getAsBoolean())
+                .setBootstrapConfirmed(isBootstrapConfirmed())
                 .setNewCluster(isFormattedForNewCluster())
                 .addAllFirstHolders(listFirstHolders(partition));
-        from.send(PeerMessage.newBuilder().setBootstrapReply(reply));
+        from.sendWhenDurable(PeerMessage.newBuilder().setBootstrapReply(reply));
     }
 
     public void receiveReply(Partition partition, RemoteReplica from, BootstrapReply reply) {
         if (!isPending(partition)) {
             return;
+        }
+        if (reply.getBootstrapConfirmed() || !reply.getEmpty()) {
+            confirmedPartitions.set(partition.getIndex());
         }
         if (reply.getFirstHoldersCount() == Topology.REGION_COUNT) {
             adoptFirstHolders(partition, reply.getFirstHoldersList());
@@ -111,13 +125,13 @@ public final class Bootstrap {
             return;
         }
         EmptyReply previous = emptyReplies.put(partition.getIndex(), new EmptyReply(from.id(), reply));
-        // One mistaken start beside two missing volumes must not create an empty partition.
+        // Only a quorum of new disks proves that the partition has committed nothing.
         if (previous != null
                 && previous.replicaId() != from.id()
                 && previous.body().getQueryId() == reply.getQueryId()
-                && (previous.body().getNewCluster() || reply.getNewCluster())
+                && (isFromNewDisk(previous.body()) || isFromNewDisk(reply))
                 && checkWitnesses()
-                && ((previous.body().getConfirmedAsNew() && reply.getConfirmedAsNew()) || isFirstHolder())) {
+                && ((previous.body().getConfirmedAsNew() && reply.getConfirmedAsNew()) || isBootstrapConfirmed())) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
@@ -144,12 +158,20 @@ public final class Bootstrap {
         return isConfirmedAsNew.getAsBoolean();
     }
 
-    /** If this disk has founded a partition, the witnesses have confirmed this bootstrap, whichever disks were lost since. */
-    private boolean isFirstHolder() {
-        return partitions.getAll().stream()
-                .flatMap(partition -> listFirstHolders(partition).stream())
-                .anyMatch(holder ->
-                        holder.getNodeId() == localShard.getNodeId() && holder.getDiskId() == localShard.getDiskId());
+    private static boolean isFromNewDisk(BootstrapReply reply) {
+        return reply.getNewCluster() && reply.getConfirmedAsNew();
+    }
+
+    private boolean isBootstrapConfirmed() {
+        return session.getLineage().getBootstrapConfirmed();
+    }
+
+    /** Returns whether this disk has state already, or all its partitions could form after its loss. */
+    private boolean mayTakeState() {
+        return !partitions.getGroups().stream().allMatch(RaftGroup::isEmpty)
+                || partitions.getAll().stream()
+                        .filter(this::isPending)
+                        .allMatch(partition -> confirmedPartitions.get(partition.getIndex()));
     }
 
     /** Any other disk has started untrusted, which begins a new lineage. */
@@ -162,6 +184,10 @@ public final class Bootstrap {
         emptyReplies.remove(partition.getIndex());
         if (firstHolders.get(partition.getReplicas().getLocalId() - 1).getDiskId() != localShard.getDiskId()) {
             replacedPartitions.set(partition.getIndex());
+            return;
+        }
+        session.recordBootstrapConfirmation();
+        if (!mayTakeState()) {
             return;
         }
         LogBase.Builder base = LogBase.newBuilder();

@@ -93,6 +93,14 @@ public final class Session {
         }
     }
 
+    /** Stores that the witnesses have confirmed the bootstrap for which this disk was formatted. */
+    public void recordBootstrapConfirmation() {
+        if (!lineage.getBootstrapConfirmed()) {
+            lineage = lineage.toBuilder().setBootstrapConfirmed(true).build();
+            persistLineage();
+        }
+    }
+
     void persistLineage() {
         durability.append(LogRecord.newBuilder().setLineage(lineage).build());
     }

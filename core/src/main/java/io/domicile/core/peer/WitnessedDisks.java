@@ -63,6 +63,7 @@ public final class WitnessedDisks {
                 && known.getSession() != report.getSession()
                 && report.getStartPosition() < known.getDurablePosition();
         List<Key> knownKeys = listKeys(nodeId);
+        reply.setKnowsOtherState(knownKeys.stream().anyMatch(key -> !key.equals(new Key(reported)) && isReported(key)));
         // Only a node's first disk has a lineage without a parent. Any other is from a repeated bootstrap.
         boolean precedesKnownLineages = known == null && !report.hasParentLineageId() && !knownKeys.isEmpty();
         if (isRolledBack || precedesKnownLineages) {
@@ -126,7 +127,13 @@ public final class WitnessedDisks {
                 .setDiskId(key.diskId())
                 .setLineageId(key.lineageId())
                 .setDurablePosition(ENDED_POSITION)
+                .setUnreported(!isReported(key))
                 .build());
+    }
+
+    private boolean isReported(Key key) {
+        WitnessedDisk disk = findDisk(key);
+        return disk != null && !disk.getUnreported();
     }
 
     private List<Key> listKeys(int nodeId) {

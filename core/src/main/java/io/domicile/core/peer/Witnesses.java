@@ -44,6 +44,7 @@ public final class Witnesses {
     private final Set<Long> witnessedDiskIds = new TreeSet<>();
 
     private List<Integer> presentWitnessIds = List.of();
+    private boolean knowsLostState;
     private long reportedSession;
     private long nextRoundMillis;
 
@@ -88,6 +89,11 @@ public final class Witnesses {
     /** Returns the present and former disks of this node that a witness has named. */
     public Set<Long> getWitnessedDiskIds() {
         return witnessedDiskIds;
+    }
+
+    /** Returns whether all witnesses have answered, and none remembers state in an earlier disk or lineage of this node. */
+    public boolean isConfirmedAsNew() {
+        return session.isConfirmedByWitnesses() && !knowsLostState;
     }
 
     /** Follows a change of the topology. */
@@ -135,6 +141,7 @@ public final class Witnesses {
         reply.getDiskIdsList().stream()
                 .takeWhile(_ -> witnessedDiskIds.size() < MAX_WITNESSED_DISK_COUNT)
                 .forEach(witnessedDiskIds::add);
+        knowsLostState |= reply.getKnowsOtherState();
         if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
         } else if (session.isSettled() || knowsAllWitnesses(nodeId, reply)) {

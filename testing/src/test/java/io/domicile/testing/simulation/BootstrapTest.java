@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.simulation.FaultScript.BR;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -129,12 +129,12 @@ class BootstrapTest {
         FaultScript.run(script -> {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
             script.runForMillis(1_500);
-            for (int jurisdiction : List.of(US, FaultScript.BR)) {
+            for (int jurisdiction : List.of(US, BR)) {
                 script.cluster.monitor.acceptDataLoss(jurisdiction);
                 script.cluster.listNodes(jurisdiction).forEach(node -> node.holdDown(true));
             }
             nodes.forEach(BootstrapTest::restartOnNewDisk);
-            for (int jurisdiction : List.of(US, FaultScript.BR)) {
+            for (int jurisdiction : List.of(US, BR)) {
                 for (SimulatedNode witness :
                         script.cluster.listNodes(jurisdiction).subList(0, 2)) {
                     witness.replaceDevice(false);
@@ -145,7 +145,7 @@ class BootstrapTest {
             script.runForMillis(10_000);
             assertRecovering(script, nodes);
             script.getNode(US, 2).release();
-            script.getNode(FaultScript.BR, 2).release();
+            script.getNode(BR, 2).release();
             script.runForMillis(10_000);
             assertRecovering(script, nodes);
         });
@@ -203,36 +203,100 @@ class BootstrapTest {
                 });
     }
 
-    /** Only the last region has a second node, which starts after the partitions of the others are founded. */
-    @Test
-    void remainingPartitionsAreFoundedAfterADiskIsReplaced() {
-        Topology uniform = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT);
-        List<Topology.Jurisdiction> maps = new ArrayList<>(uniform.jurisdictions());
-        List<Topology.Region> regions = new ArrayList<>(maps.getLast().regions());
-        Topology.Node lateNode = new Topology.Node(uniform.listNodes().size(), "br-3-1", "br-3", 0, 0, 0);
-        regions.set(
-                2, new Topology.Region("br-3", List.of(regions.getLast().nodes().getFirst(), lateNode)));
-        maps.set(FaultScript.BR, new Topology.Jurisdiction("br", regions));
-        Topology topology = new Topology(uniform.clusterId(), uniform.partitionCount(), 1, maps, List.of());
-        FaultScript.runFromFirstStart(topology, ShardSettings.DEFAULT, script -> {
-            List<SimulatedNode> nodes = script.cluster.listNodes(FaultScript.BR);
-            nodes.getLast().holdDown(true);
+    /** The regions from {@code firstLateRegion} on have a second node, which starts after a disk is replaced. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void remainingPartitionsAreFoundedAfterADiskIsReplaced(int firstLateRegion) {
+        FaultScript.runFromFirstStart(createUnevenTopology(firstLateRegion), ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> lateNodes = listSecondNodes(script);
+            lateNodes.forEach(node -> node.holdDown(true));
             script.runForMillis(5_000);
-            nodes.getFirst().holdDown(true);
-            nodes.getFirst().replaceDevice(false);
-            nodes.getFirst().release();
+            restartOnEmptyDisk(script.getNode(BR, 0));
 
-            nodes.getLast().release();
+            lateNodes.forEach(SimulatedNode::release);
             script.runForMillis(20_000);
 
-            assertThat(script.listGroups(nodes.getLast())).isNotEmpty().noneMatch(GroupStatus::getRecovering);
+            assertFormed(script, BR);
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A witness remembers a lost disk, as after a repeated bootstrap",
-            withExceptions = AssertionError.class)
+    void remainingPartitionsAreFoundedByNodesThatShareNoFoundedPartition() {
+        FaultScript.runFromFirstStart(createUnevenTopology(1), ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> secondNodes = listSecondNodes(script);
+            secondNodes.getLast().holdDown(true);
+            script.runForMillis(5_000);
+            assertThat(countFoundedGroups(script, script.getNode(BR, 0))).isPositive();
+            assertThat(countFoundedGroups(script, secondNodes.getFirst())).isZero();
+            restartOnEmptyDisk(script.getNode(BR, 0));
+
+            secondNodes.getLast().release();
+            script.runForMillis(20_000);
+
+            assertFormed(script, BR);
+        });
+    }
+
+    /** The copy has only the first partition, and only the witnesses of the restored node remember anything. */
+    @Test
+    void restoredDiskConfirmsNoRepeatedBootstrap() {
+        FaultScript.runFromFirstStart(createUnevenTopology(2), ShardSettings.DEFAULT, script -> {
+            SimulatedNode restored = script.getNode(BR, 0);
+            SimulatedNode lateNode = listSecondNodes(script).getFirst();
+            lateNode.holdDown(true);
+            script.runForMillis(5_000);
+            var snapshot = restored.getDevice().disk.takeSnapshot();
+            lateNode.release();
+            script.runForMillis(10_000);
+            assertFormed(script, BR);
+
+            List.of(EU, US, BR).forEach(script.cluster.monitor::acceptDataLoss);
+            script.cluster.listNodes(BR).forEach(node -> node.holdDown(true));
+            script.runForMillis(10_000);
+            List.of(script.getNode(EU, 1), script.getNode(EU, 2), script.getNode(US, 0), script.getNode(US, 2))
+                    .forEach(BootstrapTest::restartOnEmptyDisk);
+            restored.getDevice().disk.restoreSnapshot(snapshot);
+            restored.markUntrusted();
+            script.getNode(BR, 1).bootstrapDevice(false);
+            lateNode.bootstrapDevice(false);
+            List.of(restored, script.getNode(BR, 1), lateNode).forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            assertThat(countFoundedGroups(script, lateNode)).isZero();
+        });
+    }
+
+    /** The first node has founded one partition, and stops before it learns that its peers have founded the others. */
+    @Test
+    void founderCreatesNoPartitionThatTwoLostDisksHad() {
+        FaultScript.runFromFirstStart(createUnevenTopology(2), ShardSettings.DEFAULT, script -> {
+            SimulatedNode founder = script.getNode(BR, 0);
+            SimulatedNode peer = script.getNode(BR, 1);
+            SimulatedNode lateNode = listSecondNodes(script).getFirst();
+            lateNode.holdDown(true);
+            script.runForMillis(5_000);
+            long groupCount = countFoundedGroups(script, founder);
+            assertThat(groupCount).isPositive();
+            script.cutLinks((from, to) -> from == lateNode.machine && to == founder.machine);
+            lateNode.release();
+            script.waitUntil(() -> countFoundedGroups(script, peer) > groupCount);
+            assertThat(countFoundedGroups(script, founder)).isEqualTo(groupCount);
+            founder.holdDown(true);
+            script.runForMillis(10_000);
+            assertThat(countFoundedGroups(script, lateNode)).isPositive();
+
+            script.cluster.monitor.acceptDataLoss(BR);
+            script.healLinks();
+            script.cutLinks((from, to) -> (to == peer.machine || to == lateNode.machine) && from.jurisdiction != BR);
+            List.of(peer, lateNode).forEach(BootstrapTest::restartOnNewDisk);
+            founder.release();
+            script.runForMillis(10_000);
+
+            assertThat(countFoundedGroups(script, founder)).isEqualTo(groupCount);
+        });
+    }
+
+    @Test
     void jurisdictionFormsAfterTheDiskOfItsOnlyFounderIsReplaced() {
         FaultScript.runFromFirstStart(
                 ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
@@ -241,10 +305,47 @@ class BootstrapTest {
                             from.jurisdiction == EU && to.jurisdiction == EU && from.region != 0 && to.region != 0);
                     script.waitUntil(() -> countFoundedGroups(script, nodes.getFirst()) > 0);
 
+                    assertThat(nodes.subList(1, 3)).allMatch(node -> countFoundedGroups(script, node) == 0);
                     replaceWitnessedDisk(script, nodes.getFirst());
 
-                    assertThat(script.listGroups(nodes.getLast())).noneMatch(GroupStatus::getRecovering);
+                    assertFormed(script, EU);
                 });
+    }
+
+    /** Gives the regions of {@code br} from {@code firstRegion} on a second node. */
+    private static Topology createUnevenTopology(int firstRegion) {
+        Topology uniform = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT);
+        List<Topology.Jurisdiction> maps = new ArrayList<>(uniform.jurisdictions());
+        List<Topology.Region> regions = new ArrayList<>(maps.get(BR).regions());
+        for (int region = firstRegion; region < Topology.REGION_COUNT; region++) {
+            String name = regions.get(region).name();
+            int nodeId = uniform.listNodes().size() + region - firstRegion;
+            Topology.Node secondNode = new Topology.Node(nodeId, name + "-1", name, 0, 0, 0);
+            regions.set(
+                    region,
+                    new Topology.Region(
+                            name, List.of(regions.get(region).nodes().getFirst(), secondNode)));
+        }
+        maps.set(BR, new Topology.Jurisdiction("br", regions));
+        return new Topology(uniform.clusterId(), uniform.partitionCount(), 1, maps, List.of());
+    }
+
+    private static List<SimulatedNode> listSecondNodes(FaultScript script) {
+        return script.cluster.listNodes(BR).stream()
+                .filter(node -> node.machine.name.matches("br-.-1"))
+                .toList();
+    }
+
+    private static void assertFormed(FaultScript script, int jurisdiction) {
+        for (SimulatedNode node : script.cluster.listNodes(jurisdiction)) {
+            assertThat(script.listGroups(node)).isNotEmpty().noneMatch(GroupStatus::getRecovering);
+        }
+    }
+
+    private static void restartOnEmptyDisk(SimulatedNode node) {
+        node.holdDown(true);
+        node.replaceDevice(false);
+        node.release();
     }
 
     private static long countFoundedGroups(FaultScript script, SimulatedNode node) {
@@ -259,9 +360,7 @@ class BootstrapTest {
     private static void replaceWitnessedDisk(FaultScript script, SimulatedNode node) {
         script.cutLinks((from, to) -> from.jurisdiction == EU && to.jurisdiction == EU);
         script.runForMillis(2_000);
-        node.holdDown(true);
-        node.replaceDevice(false);
-        node.release();
+        restartOnEmptyDisk(node);
         script.healLinks();
         script.runForMillis(20_000);
     }

@@ -54,6 +54,32 @@ class DamagedPartitionTest {
         });
     }
 
+    /** {@code eu-2} is reachable, but cannot vote before the others have committed its new disk as a holder. */
+    @Test
+    void acceptsWritesOfAnotherCustomerBesideARecoveringVoter() {
+        FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode damaged = script.getNode(EU, 0);
+            SimulatedNode replaced = script.getNode(EU, 1);
+            script.getNode(EU, 2).holdDown(true);
+            for (int count = 0; count < 2; count++) {
+                script.write(EU, "large", "v".repeat(2_600));
+                script.runForMillis(3_000);
+            }
+            replaced.holdDown(true);
+            replaced.replaceDevice(false);
+            damaged.holdDown(true);
+            damaged.getDevice().corruptRecords(script.customer);
+            script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            script.runForMillis(20_000);
+
+            Response response = script.await(script.startUnrecordedCall(createNeighborWrite(script, 0)));
+
+            assertThat(response.hasTransaction())
+                    .as(response.getFailure().getDetail())
+                    .isTrue();
+        });
+    }
+
     @Test
     void copyOfASkippedCustomerHoldsBoundedChanges() {
         int valueBytes = 420;
