@@ -450,6 +450,12 @@ public final class Partition {
     private void processChange(RaftGroup group, long entryIndex, ChangeView change) {
         Digest digest = change.getDigest();
         boolean changesPlacement = change.getHeader().hasPlacement();
+        int nextHome = changesPlacement ? change.getHeader().getPlacement().getHome() : group.getHome();
+        if (nextHome != group.getHome() && getProposals(group).startsAt(entryIndex)) {
+            proposals[nextHome]
+                    .getSequenceOffsets()
+                    .observeRelease(change.getHeader().getClockReading());
+        }
         if (tryApply(change, group.getHome())) {
             applyHeld(digest);
         } else {

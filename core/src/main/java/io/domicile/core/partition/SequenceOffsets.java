@@ -10,18 +10,28 @@ import org.jspecify.annotations.Nullable;
  * has later changes of the same customer. So each leader's first change of a customer skips a number that rises with its
  * term. Every committed change then has a higher sequence number than the discarded ones, and follows none of them.
  */
-final class SequenceOffsets {
+public final class SequenceOffsets {
     /** Exceeds the number of uncommitted changes of one group. */
     private static final long OFFSET_PER_TERM = 1 << 16;
 
     private @Nullable Leader leader;
 
-    /** The {@link SteadyClock} reading of the first call for {@link #leader}. */
+    /** From this {@link SteadyClock} reading on, only {@link #leader} has changed the group's customers on this shard. */
     private long firstReading;
 
     /** Returns whether an offset lies between the two numbers. Logs from before version 0.3.0 have none. */
     static boolean followsOffset(long sequence, long earlierSequence) {
         return sequence - earlierSequence > OFFSET_PER_TERM / 2;
+    }
+
+    /** Returns the offset of the first change of a customer by {@code leader}. */
+    public static long computeOffset(Leader leader) {
+        return leader.getTerm() * OFFSET_PER_TERM;
+    }
+
+    /** Notes that another group's leader on this shard releases a customer to this group, in a header with {@code reading}. */
+    void observeRelease(long reading) {
+        firstReading = Math.max(firstReading, reading + 1);
     }
 
     /** Returns the offset of a change that directly follows an applied header with {@code appliedReading}. */
@@ -31,6 +41,6 @@ final class SequenceOffsets {
             firstReading = currentReading;
         }
         boolean isFromCurrentTerm = appliedReading >= firstReading && appliedReading <= currentReading;
-        return isFromCurrentTerm ? 0 : currentLeader.getTerm() * OFFSET_PER_TERM;
+        return isFromCurrentTerm ? 0 : computeOffset(currentLeader);
     }
 }

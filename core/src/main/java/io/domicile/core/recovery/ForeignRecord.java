@@ -53,6 +53,14 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
         return summary.getReconciling() && summary.getGeneration() > generation && hasCompleteCopy();
     }
 
+    /** Returns whether the customer is lost here, and no move of it is known. It may have arrived in the lost history. */
+    boolean isLostWithoutMoves() {
+        return summary.getLost()
+                && summary.getMovesCount() == 0
+                && summary.getArrivalAttempt() == 0
+                && summary.getSettledAttempt() == 0;
+    }
+
     boolean hasCompleteCopy() {
         return isResident() || isPrepared(summary.getGeneration());
     }

@@ -10,7 +10,6 @@ import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.InventoryQuery;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.WitnessedErasure;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
 final class InventoryPage {
@@ -73,7 +73,9 @@ final class InventoryPage {
     }
 
     List<Digest> listDigests() {
-        return List.copyOf(records.headMap(last, true).keySet());
+        return records.headMap(last, true).keySet().stream()
+                .filter(digest -> !getRecords(digest).isEmpty())
+                .toList();
     }
 
     /** Returns the erasures that the other jurisdictions know of. They can extend beyond {@link #getLast}. */
@@ -99,7 +101,23 @@ final class InventoryPage {
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
-        return new ArrayList<>(records.getOrDefault(digest, Map.of()).values());
+        return streamRecords(digest)
+                .filter(record -> !isUnreconciledLoss(digest, record))
+                .toList();
+    }
+
+    /** Returns whether a jurisdiction has only a mark of loss, which has no attempt until it has reconciled {@code digest}. */
+    boolean hasUnreconciledLoss(Digest digest) {
+        return streamRecords(digest).anyMatch(record -> isUnreconciledLoss(digest, record));
+    }
+
+    private boolean isUnreconciledLoss(Digest digest, ForeignRecord record) {
+        return record.isLostWithoutMoves()
+                && listUnreconciledJurisdictions(digest).contains(record.jurisdiction());
+    }
+
+    private Stream<ForeignRecord> streamRecords(Digest digest) {
+        return records.getOrDefault(digest, Map.of()).values().stream();
     }
 
     /** Asks a replica in each region, since each answers only for the groups that it leads. */

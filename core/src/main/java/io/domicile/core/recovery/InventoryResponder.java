@@ -151,7 +151,8 @@ final class InventoryResponder {
             CustomerHeader header = customers.getHeader(entry.digest());
             Location location =
                     Location.deduce(header, localShard.getJurisdiction().name());
-            if (location != null && hasCrossedBorder(header)) {
+            if (location != null
+                    && (hasCrossedBorder(header) || header.getPlacement().getLost())) {
                 CustomerSummary summary = summarize(entry.digest(), header, location, requester)
                         .setReconciling(query.partition().isReconciling())
                         .build();
@@ -181,7 +182,7 @@ final class InventoryResponder {
         return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());
     }
 
-    /** A customer who was only created, and perhaps erased, here has no summary. */
+    /** A customer who was only created, and perhaps erased, here has no summary unless it is lost. */
     private static boolean hasCrossedBorder(CustomerHeader header) {
         Placement placement = header.getPlacement();
         return !placement.getHintJurisdiction().isEmpty()

@@ -7,10 +7,12 @@ import io.domicile.core.move.OwnershipClaims;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionEntry;
+import io.domicile.core.partition.SequenceOffsets;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.request.CreationResults;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
@@ -167,7 +169,7 @@ final class Reconciliation {
         Placement placement = header.getPlacement();
         if (OwnershipClaims.isGrantable(placement, message.getAttempt()) && placement.getHome() == group.getHome()) {
             Change.Builder change = createChange(digest, header);
-            change.getHeaderBuilder().setSequence(header.getSequence() + 1);
+            advanceSequence(change);
             proposeChange(
                     OwnershipClaims.grantClaim(change, placement, claimant).build());
         }
@@ -178,6 +180,13 @@ final class Reconciliation {
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setHeader(header.toBuilder().clearPlacement());
+    }
+
+    private void advanceSequence(Change.Builder change) {
+        long offset = SequenceOffsets.computeOffset(leader);
+        change.setSequenceOffset(offset)
+                .getHeaderBuilder()
+                .setSequence(change.getHeader().getSequence() + offset + 1);
     }
 
     private boolean isReadyToPropose() {
@@ -280,7 +289,7 @@ final class Reconciliation {
      * lost it and gets a claim, or has yet to find that out.
      */
     private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records, InventoryPage complete) {
-        if (records.isEmpty()) {
+        if (records.isEmpty() && !complete.hasUnreconciledLoss(digest)) {
             return false;
         }
         CustomerHeader header = customers.getHeader(digest);
@@ -293,7 +302,8 @@ final class Reconciliation {
         }
         ForeignRecord lostHome = lastCopy.findLostHome();
         if (lostHome == null) {
-            return complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
+            return complete.hasUnreconciledLoss(digest)
+                    || complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
         }
         border.sendToReplicas(
                 lostHome.jurisdiction(),
@@ -360,7 +370,7 @@ final class Reconciliation {
             }
             return;
         }
-        change.getHeaderBuilder().setSequence(header.getSequence() + 1);
+        advanceSequence(change);
         CustomerResolver resolver = new CustomerResolver(
                 localShard.getJurisdiction().name(),
                 header,
@@ -379,6 +389,10 @@ final class Reconciliation {
         }
         boolean wasErasedAbroad = isKnown && !erasingJurisdictions.isEmpty();
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
+        if (outcome == CustomerResolver.Outcome.DEPARTED) {
+            CreationResults.recordRecoveredSummary(
+                    customers.getStore(), digest, localShard.getJurisdiction().name(), change);
+        }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
             LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);
@@ -388,7 +402,8 @@ final class Reconciliation {
             if (erasingJurisdictions.isEmpty()) {
                 return;
             }
-            change.clearClear().setHeader(header.toBuilder().setSequence(1));
+            change.clearClear()
+                    .setHeader(header.toBuilder().setSequence(change.getHeader().getSequence()));
         }
         change.getHeaderBuilder()
                 .getPlacementBuilder()

@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Creation;
 import io.domicile.protocol.wire.Placement;
@@ -10,6 +11,8 @@ import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * but only the issuer accepts the request. So a move from the issuer copies a summary without contents to the tombstone.
  * Until then the summary is a record, which keeps the headers of resident customers small.
  */
-final class CreationResults {
+public final class CreationResults {
     private CreationResults() {}
 
     /** Adds the summary to the {@code change} of a successful request, whose last mutation is the stored result. */
@@ -43,6 +46,24 @@ final class CreationResults {
             if (record != null) {
                 placement.setCreation(decodeCreation(record));
             }
+        }
+    }
+
+    /** Adds the summary to the {@code change} with which a recovery repeats a departure from {@code jurisdiction}. */
+    public static void recordRecoveredSummary(
+            RecordStore store, Digest digest, String jurisdiction, Change.Builder change) {
+        try {
+            StoredRecord record = store.getRecord(digest, SystemKeys.CREATION);
+            if (record == null
+                    || record.getExpiresAtMillis() <= change.getHeader().getWatermarkMillis()) {
+                return;
+            }
+            StoredRecord customerId = store.getRecord(digest, SystemKeys.CUSTOMER_ID);
+            if (customerId != null && customerId.getValue().toStringUtf8().startsWith(jurisdiction + ":")) {
+                change.getHeaderBuilder().getPlacementBuilder().setCreation(decodeCreation(record));
+            }
+        } catch (DamagedCustomerException _) {
+            // The recovery cannot wait for a repair, because no replica may have intact records.
         }
     }
 

@@ -9,8 +9,10 @@ import static io.domicile.testing.simulation.RegionRecoveryTest.takeSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,42 @@ class LostArrivalRecoveryTest {
 
             assertThat(getHint(script, US)).isEqualTo("eu");
             assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void destinationWithOnlyLaterWriteRefersToRestoredSource() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
+            int firstHome = script.customer.digest().getInitialHome();
+            int nextHome = (firstHome + 1) % Topology.REGION_COUNT;
+            SimulatedNode firstLeader = script.getNode(US, firstHome);
+            SimulatedNode nextLeader = script.getNode(US, nextHome);
+            SimulatedNode survivor = script.getNode(US, (firstHome + 2) % Topology.REGION_COUNT);
+            script.cutLinks((from, to) -> from == firstLeader.machine && to == survivor.machine);
+            StartMove.Builder move =
+                    StartMove.newBuilder().setDestinationJurisdiction("us").setDestinationHome(firstHome);
+            script.call(EU, script.customer.createRequest().setStartMove(move).build());
+            script.waitForMove(1, MoveState.MOVE_STATE_DONE);
+            script.call(US, script.createRehome(nextHome));
+            script.write(US, "key", "new");
+            script.waitUntil(() -> script.getCounter(survivor, "entries_held") > 0);
+            for (SimulatedNode node : List.of(firstLeader, nextLeader)) {
+                node.holdDown(true);
+                node.replaceDevice(true);
+                node.release();
+            }
+            Runnable endDestinationLoss = script.cluster.monitor.acceptDataLoss(US);
+            Runnable endSourceLoss = restoreSnapshots(script, EU, snapshots, true);
+            script.healLinks();
+
+            script.cluster.getRecoveryOperator(US).start();
+            script.recoverJurisdiction(EU, endSourceLoss);
+            endDestinationLoss.run();
+
+            assertThat(script.sumCounters(US, "gaps_repaired")).isPositive();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(getHint(script, US)).isEqualTo("eu");
         });
     }
 
