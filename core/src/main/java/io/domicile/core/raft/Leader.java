@@ -338,7 +338,8 @@ public final class Leader {
         } else if (state.isStorageStalled()) {
             stepDown(RaftEvent.DISK_STALL);
         } else if (!isIdle
-                && commitTimer.isExpired(nowMillis, replicators.computeMaximum(Replicator::getBacklogMillis))) {
+                && commitTimer.isExpired(nowMillis, replicators.computeMaximum(Replicator::getBacklogMillis))
+                && nowMillis - lastProgressMillis >= replicators.computeMaximum(Replicator::getSlowSyncMillis)) {
             stepDown(RaftEvent.COMMIT_TIMEOUT);
         } else {
             replicators.getAll().forEach(Replicator::tick);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log's syncs are slow, but below the 2 s at which a disk counts as stalled. */
 class SlowDiskTest {
@@ -24,6 +25,25 @@ class SlowDiskTest {
             }
             assertThat(script.countLedGroups(script.getNode(EU, 1)) + script.countLedGroups(script.getNode(EU, 2)))
                     .isEqualTo(script.listGroups(script.getNode(EU, 1)).size());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_100, 1_500, 1_990})
+    void leaderWithSlowSyncsKeepsItsGroupsUnderLoad(int syncMillis) {
+        FaultScript.run(script -> {
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delaySyncs(script.getNode(EU, 0), syncMillis);
+            delaySyncs(script.getNode(EU, 1), syncMillis);
+
+            for (int count = 0; count < 200; count++) {
+                script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
+                script.runForMillis(100);
+            }
+
+            assertThat(script.getCounter(script.getNode(EU, 0), "commit_timeouts"))
+                    .isZero();
         });
     }
 
