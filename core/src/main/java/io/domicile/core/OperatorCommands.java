@@ -138,6 +138,7 @@ final class OperatorCommands {
                 .setEndsReconciliation(
                         group.isReconciling() && !group.getMembership().getReconciling())
                 .setElectable(group.isElectable())
+                .setUnverified(group.isUnverified())
                 .setAwaitsMerge(group.isAwaitingMerge())
                 .setMembership(group.getMembership())
                 .setLastTerm(group.getLastTerm())

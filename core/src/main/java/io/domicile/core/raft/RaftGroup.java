@@ -251,6 +251,10 @@ public final class RaftGroup implements EntryReader {
         return state.isRecovering();
     }
 
+    public boolean isUnverified() {
+        return state.isUnverified();
+    }
+
     /** Returns whether an operator has restarted the group, and the end of its reconciliation is not committed. */
     public boolean isReconciling() {
         return log.isReconciling();

@@ -28,6 +28,10 @@ final class PartitionSurvey {
 
     /** An open replica, which the map need not list. */
     private record Copy(Report report, int replicaId, List<GroupStatus> groups) {
+        boolean isUnverified(int home) {
+            return groups.stream().anyMatch(group -> group.getHome() == home && group.getUnverified());
+        }
+
         boolean isTrusted(int home) {
             return groups.stream().anyMatch(group -> group.getHome() == home && !group.getRecovering());
         }
@@ -92,7 +96,22 @@ final class PartitionSurvey {
                 || (streamGroups(home)
                                 .anyMatch(group -> group.getElectable()
                                         && (group.getTerm() > 0 || group.getRecovering() || hasQuorumOfReplacedDisks()))
-                        && !mayElectLeader(home));
+                        && !mayElectLeader(home)
+                        && !mayElectUnanimously(home));
+    }
+
+    /** Unverified replicas need no operator, but the votes of all others. */
+    private boolean mayElectUnanimously(int home) {
+        return streamGroups(home).anyMatch(GroupStatus::getUnverified)
+                && streamGroups(home)
+                        .filter(group -> !group.getRecovering() || group.getUnverified())
+                        .max(LOG_ORDER)
+                        .filter(group -> Quorums.listVoters(group.getMembership()).stream()
+                                .allMatch(voter -> silentNodeIds.contains(voter.getNodeId())
+                                        || copies.stream()
+                                                .anyMatch(copy -> copy.replicaId == voter.getReplicaId()
+                                                        && (copy.isTrusted(home) || copy.isUnverified(home)))))
+                        .isPresent();
     }
 
     /** Only the first disks of a new cluster can complete its bootstrap, and only if they were never restored. */

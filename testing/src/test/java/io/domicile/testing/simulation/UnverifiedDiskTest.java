@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.storage.disk.SimulatedDisk.Snapshot;
 import java.util.List;
@@ -54,6 +55,26 @@ class UnverifiedDiskTest {
             nodes.forEach(node -> node.holdDown(true));
             nodes.subList(0, 2).forEach(SimulatedNode::release);
             assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedRegionMakesRecoveryNecessaryOnlyBesideDistrustedDisk(boolean hasDistrustedDisk) {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            nodes.forEach(node -> node.holdDown(true));
+            nodes.forEach(SimulatedNode::markUnverified);
+            if (hasDistrustedDisk) {
+                nodes.getFirst().markUntrusted();
+            }
+            nodes.subList(0, 2).forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            assertThat(RecoveryProcedure.isNeeded(
+                            script.cluster.maps.getTopology(),
+                            script.cluster.getRecoveryOperator(EU).listReports()))
+                    .isEqualTo(hasDistrustedDisk);
         });
     }
 
