@@ -12,3 +12,7 @@ on a healthy node, including the drain's learner. The same check selects a copy'
 because it would count a learner in the region whose voter is down.
 
 **Test.** `DamagedPartitionTest.acceptsWritesOfAnotherCustomerBesideALearner`.
+
+**A lead that showed no outage.** We suspected that the check also counts full and distrusted voters. A full one reports itself as unhealthy, so it does not count.
+A distrusted one does, which leaves the merge at its normal priority. Beside an empty disk the other customers still write
+(`acceptsWritesOfAnotherCustomerBesideARecoveringVoter`), so we changed nothing.

@@ -28,3 +28,8 @@ retirement proves no such order. The test is `replacementThatKnowsRetirementOfRe
 
 In both, the peer's record has disk 1 with one recovery, its holder sets list disks 1 and 2, and disk 2 has never met it. The record has no term or time, and each
 checkpoint rewrites it. Trusting disk 2 loses writes in the second history. An unverified state would need the third region too.
+
+A second attempt, on paper, looked for evidence outside the two regions:
+
+- The witnesses order a node's disks by their last report. But if the stale disk 2 of the second history started once under 0.2.0 without meeting the peer, they have the order of the first, and writes would be lost.
+- The peer could withhold its verdict until the third region confirms the disk. That avoids the recovery, but waits for the same region, and for ever if that is destroyed.

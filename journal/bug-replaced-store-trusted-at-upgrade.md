@@ -30,3 +30,11 @@ The contents give no better evidence. We read these candidates in the released c
 **Open.** A restore of the store alone over the same files is still trusted if `chown -R` or `chmod -R` of the whole directory follows it, or if it
 neither preserves times nor includes the file `present`. The times then equal those of a healthy node.
 `TrustMarkerTest.restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata` is expected to fail.
+
+A second attempt, on paper, found no complete fix:
+
+- Replicas could exchange the sum of each partition's sequence numbers, over store and log. That needs no copy, but it proves something only between logs that end
+  with the same change. Beside a lagging peer, the old store and a healthy one give the same result, so every such upgrade would have to wait for the third region.
+- Segments that the restored manifest lacks also remain after a crash, and need not exist after a restore.
+- A log that was truncated long after the store's last commit is normal for an idle shard.
+- Refusing the upgrade after every `chmod -R` covers only the first case. A container that runs `chown -R` before each start could then never upgrade.
