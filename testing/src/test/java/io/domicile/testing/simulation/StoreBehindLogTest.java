@@ -119,8 +119,11 @@ class StoreBehindLogTest {
             SimulatedNode node = script.getNode(EU, 0);
             script.cluster.nodes.forEach(each -> each.getAgent().stop());
             writeAndCheckpoint(script, "old");
-            script.write(EU, "key", "new" + FILLER);
+            // The store can commit before the client has the response.
+            SimulatedClient client = script.cluster.listClients(EU).getFirst();
+            var response = script.startCall(client, script.createPut("key", "new" + FILLER));
             Snapshot beforeCommit = takeSnapshotBeforeLastCommit(script, node);
+            assertThat(script.await(response).hasTransaction()).isTrue();
 
             restoreSnapshot(
                     node, beforeCommit.replaceFiles(path -> path.startsWith("log/manifest"), takeSnapshot(node)));
