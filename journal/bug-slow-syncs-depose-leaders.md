@@ -11,3 +11,7 @@
 **Test.** `SlowDiskTest.leaderWithSlowSyncsKeepsItsGroupsUnderLoad`. Only its slowest case failed without the fix.
 
 **Cost.** On slow disks, a leader that cannot commit keeps its groups for up to 8 s.
+
+**Open.** In one run on real processes with the fix, no read failed for 24 s. Then one node counted stalls, and 1,440 of 8,437 reads failed in all.
+We infer that its syncs queued behind other flushes. A stalled leader steps down even if no other replica can lead. No fix was tried, for lack of time.
+`survivorsServeReadsWhileSyncsExceedTheStallTime` is expected to fail.

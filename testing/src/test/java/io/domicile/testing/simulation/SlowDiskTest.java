@@ -8,8 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The log's syncs are slow, but below the 2 s at which a disk counts as stalled. */
+/** The log's syncs are slow. From 2 s on, a disk counts as stalled. */
 class SlowDiskTest {
     @ParameterizedTest
     @CsvSource({"1100, 1100", "1200, 0"})
@@ -44,6 +45,24 @@ class SlowDiskTest {
 
             assertThat(script.getCounter(script.getNode(EU, 0), "commit_timeouts"))
                     .isZero();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stalled leader steps down without a successor", withExceptions = KnownBugException.class)
+    void survivorsServeReadsWhileSyncsExceedTheStallTime() {
+        FaultScript.run(script -> {
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delaySyncs(script.getNode(EU, 0), 2_500);
+            delaySyncs(script.getNode(EU, 1), 2_500);
+
+            for (int count = 0; count < 10; count++) {
+                script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
+                script.runForMillis(3_000);
+                KnownBugException.throwIf(
+                        script.call(EU, script.createGet("key")).hasFailure(), "read " + count + " failed");
+            }
         });
     }
 
