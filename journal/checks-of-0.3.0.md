@@ -1,0 +1,40 @@
+# Independent checks of version 0.3.0
+
+Models that wrote none of the fixes ran these on real processes over loopback, each on 3 to 8 cores of a shared machine. Each find
+has a `bug-` file. [The promise check](promise-check.md) has the checks of earlier versions.
+
+## Recorded histories
+
+| Commit | Calls | Faults | Result |
+|---|---|---|---|
+| `f8b67416` | 470,829 | Its list was not kept | No violation |
+| `eae34b58` | 349,386 | Kills, pauses, cuts, empty, old and replaced disks; a node added and removed | No violation. The checker found 18 of 18 planted kinds. |
+| `eae34b58` | 181,407 | 14 recoveries of jurisdictions, 10 of them in pairs, under moves and erasures; 40 other faults | The key of a request that joined a move was not replayed. The checker found 80 of 80 planted violations, before two of its rules were relaxed after false reports. |
+
+The last two cover durability, one home and one history per customer, transactions, idempotency keys, epochs, moves, receipts,
+and the files' contents while no move is open. **They do not cover** these promises:
+
+- Damaged, failing or full disks, power cuts, block-level rollbacks, gaps and `customer restore`.
+- Wrong or suspended clocks, and the expiry of keys.
+- Contents in traffic, logs or heaps, and in files at the moment of `done`.
+- `node remove --dead`, `region replace`, and a recovery of three jurisdictions or with several shards.
+- Latency, takeover time, overload, memory bounds and slow links.
+- Roles, certificates, audit logs, metrics, upgrades, `import`, `export` and the transfer example.
+
+## Load at `eae34b58`
+
+With default settings and 10,000 to 24,000 requests/s, 16.2 M answers were checked under kills, pauses, power cuts, and slow, hung and full
+disks. None was wrong, and no node crashed. No planted violation validated that checker. Seen and not explained:
+
+- With nine nodes on five cores, requests failed for about 50 s after a jurisdiction restarted (2 of 2).
+- With one region down and flushes of 100 ms, a survivor gave up its groups for 5 s (once). The guess is that `LogMaintenance.extendLog` publishes space only after allocating all segments.
+- A drain to a node with flushes of 400 ms moved none of 7 replicas in 115 s (once, without a control).
+
+Nine loads with values of 4 MiB and heaps of 384 or 768 MiB crashed no node. Sixty concurrent puts of that size delayed another user's small
+writes by up to 4.5 s.
+
+## The runbook at `eae34b58`
+
+All 14 entries were followed on clusters whose nodes had been changed, with 4 region replacements and 4 recoveries. All 32 exports equalled an
+exact model. `status` reported an outage after a revocation. Not run: a certificate that has really expired, two full volumes, six rows of the
+recovery's table, and seven rows of the tables for stuck moves and drains.
