@@ -29,4 +29,5 @@ A model examined these suspicions. Unless a test is named, the outcome is from r
   scan, and gives up a silent stream. Exhaustion would take a copy of minutes beside a writer of millions of keys; it was not tried.
 - **`MoveDriver.resume` reads the headers of all unfinished moves of a partition in one step.** That may have sustained the
   elections in `bug-unfinished-moves-fill-heap.md`. A version that reads them in background steps had no such elections in one
-  run, but no leader changed in it either. That proved nothing, so it was dropped.
+  run, but no leader changed in it either. That proved nothing, so it was dropped. The simulator later confirmed the lead
+  (`bug-move-backlog-sustains-elections.md`).

@@ -11,6 +11,8 @@ import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -87,11 +89,16 @@ final class Eraser {
     private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
     private final PriorityQueue<Job> purged = new PriorityQueue<>(Comparator.comparingLong(job -> job.deadlineMillis));
     private final ArrayDeque<Job> finished = new ArrayDeque<>();
+    private final LoopScheduler.Task decisionCheckTask;
+
+    /** How many leading jobs of {@link #awaitingDecision} the current pass has yet to check. */
+    private int uncheckedJobCount;
 
     Eraser(
             LocalShard localShard,
             LocalClock clock,
             Counters counters,
+            LoopScheduler scheduler,
             Network network,
             BackgroundSigner signer,
             Volume volume,
@@ -109,6 +116,8 @@ final class Eraser {
         this.customers = customers;
         this.purger = purger;
         this.localRequester = localRequester;
+        // In the class of the moves, it would get one step per round of all their tasks.
+        decisionCheckTask = scheduler.createTask(WorkClass.STORE_MAINTENANCE, this::checkNextDecision);
     }
 
     /** Answers {@code requester}, or this shard if it is null, once the statement is signed or cannot be. */
@@ -128,7 +137,10 @@ final class Eraser {
 
     void tick() {
         long nowMillis = clock.getNowMillis();
-        awaitingDecision.removeIf(job -> tryStart(job, nowMillis));
+        uncheckedJobCount = awaitingDecision.size();
+        if (uncheckedJobCount > 0) {
+            decisionCheckTask.wakeTask();
+        }
         while (isDue(purged.peek(), nowMillis)
                 && !network.hasPendingMessages(
                         clock.getNowMillis() - (purged.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
@@ -137,6 +149,15 @@ final class Eraser {
         while (isDue(finished.peek(), nowMillis)) {
             jobs.remove(finished.remove().request);
         }
+    }
+
+    /** Checks one job per step, because its customer's header may have to be read from the disk. */
+    private boolean checkNextDecision() {
+        Job job = awaitingDecision.remove();
+        if (!tryStart(job, clock.getNowMillis())) {
+            awaitingDecision.add(job);
+        }
+        return --uncheckedJobCount > 0;
     }
 
     private static boolean isDue(@Nullable Job job, long nowMillis) {

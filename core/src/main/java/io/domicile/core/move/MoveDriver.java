@@ -36,12 +36,15 @@ import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.DamagedCustomerException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +103,9 @@ public final class MoveDriver {
     private final ProtoWriter batch = new ProtoWriter();
     private final Map<String, TransferSlots> slotsByDestination = new LinkedHashMap<>();
     private final TransferLimit transferLimit;
+    private final Set<Integer> partitionsToResume = new HashSet<>();
+    private final ArrayDeque<Digest> customersToResume = new ArrayDeque<>();
+    private final LoopScheduler.Task resumeTask;
     private int streamCount;
     private boolean hasDeferredAnnouncements;
     private long nextAnnouncementPageMillis;
@@ -134,10 +140,13 @@ public final class MoveDriver {
         this.router = router;
         this.border = border;
         transferLimit = new TransferLimit(settings.maxTransfers());
+        // Requests wait for the frozen customers that it finds.
+        resumeTask = scheduler.createTask(WorkClass.REQUEST_BLOCKING, this::resumeNextCustomer);
         eraser = new Eraser(
                 localShard,
                 clock,
                 counters,
+                scheduler,
                 network,
                 signer,
                 volume,
@@ -174,17 +183,30 @@ public final class MoveDriver {
 
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
     public void resume(Partition partition) {
-        for (Digest digest : customers.getStore().listCustomersWithUnfinishedMoves()) {
-            if (partition.equals(partitions.find(digest))) {
-                Progress progress = progressByCustomer.get(digest);
-                Leader leader = findLeader(digest);
-                if (ErasureAnnouncement.isOnlyStep(header.getPlacement())) {
-                    hasDeferredAnnouncements = true;
-                } else if (progress == null || !Objects.equals(progress.leader, leader)) {
-                    wakeCustomer(digest);
-                }
+        partitionsToResume.add(partition.getIndex());
+        resumeTask.wakeTask();
+    }
+
+    /** Resumes one customer per step, because its header may have to be read from the disk. */
+    private boolean resumeNextCustomer() {
+        if (customersToResume.isEmpty()) {
+            customers.getStore().listCustomersWithUnfinishedMoves().stream()
+                    .filter(digest ->
+                            partitionsToResume.contains(localShard.getTopology().getPartition(digest)))
+                    .forEach(customersToResume::add);
+            partitionsToResume.clear();
+        }
+        Digest digest = customersToResume.poll();
+        if (digest != null) {
+            Progress progress = progressByCustomer.get(digest);
+            Leader leader = findLeader(digest);
+            if (ErasureAnnouncement.isOnlyStep(header.getPlacement())) {
+                hasDeferredAnnouncements = true;
+            } else if (progress == null || !Objects.equals(progress.leader, leader)) {
+                wakeCustomer(digest);
             }
         }
+        return !customersToResume.isEmpty() || !partitionsToResume.isEmpty();
     }
 
     /** Notes the incarnation of another jurisdiction. A new one may have lost acknowledged chunks, so copies start again. */

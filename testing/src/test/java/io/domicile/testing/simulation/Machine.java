@@ -14,10 +14,15 @@ final class Machine {
     final SimulatedClock clock;
     final SimulatedSigner signer;
 
+    /** How long each disk read on a shard's thread blocks the machine. */
+    long readLatencyNanos;
+
+    private final EventQueue events;
     private final SplittableRandom random;
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private final List<Runnable> deferredTimers = new ArrayList<>();
     private int pauseCount;
+    private int shardTaskDepth;
 
     /** {@code id} is the index in the cluster's list of machines. */
     Machine(
@@ -33,6 +38,7 @@ final class Machine {
         this.jurisdiction = jurisdiction;
         this.region = region;
         this.hostsClient = hostsClient;
+        events = environment.events;
         signer = new SimulatedSigner(name);
         random = environment.createRandom("machine " + name);
         clock = new SimulatedClock(environment.events, random, scenario.maxClockDrift());
@@ -57,6 +63,23 @@ final class Machine {
             deferredTimers.add(timer);
         } else {
             timer.run();
+        }
+    }
+
+    void beginShardTask() {
+        shardTaskDepth++;
+    }
+
+    void chargeRead() {
+        clock.blockedNanos += shardTaskDepth > 0 ? readLatencyNanos : 0;
+    }
+
+    /** Pauses the machine until simulated time has reached the clock readings of the task. */
+    void endShardTask() {
+        if (--shardTaskDepth == 0 && clock.blockedNanos > 0) {
+            pause();
+            events.scheduleNanos(clock.blockedNanos, this::resume);
+            clock.blockedNanos = 0;
         }
     }
 

@@ -37,6 +37,9 @@ final class Monitor {
     final LeaderChecker leaders = new LeaderChecker();
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
     final GapChecker gaps = new GapChecker();
+    /** The customers that a scripted test creates in bulk. They have no markers and no trackers. */
+    final Set<Digest> unmarkedDigests = new HashSet<>();
+
     private final Environment environment;
     final List<Customer> customers;
     private final ReceiptChecker receipts;
@@ -129,7 +132,7 @@ final class Monitor {
                     residence == Residence.RESIDENCE_ABSENT,
                     Invariant.ONE_HOME,
                     () -> shardName + " has " + residence + " for digest " + digest + ", which has no customer");
-        } else if (!digest.isCatalog()) {
+        } else if (!digest.isCatalog() && !unmarkedDigests.contains(digest)) {
             recoveredHistory.observeHeader(machine, digest, header);
             gaps.observeHeader(machine.jurisdiction, digest, header);
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
@@ -150,6 +153,7 @@ final class Monitor {
                         writeNumber -> checkDurability(machine, writeNumber));
             }
         } else if (response.hasMove()
+                && !unmarkedDigests.contains(Requests.getDigest(request))
                 && trackersByDigest
                         .get(Requests.getDigest(request))
                         .tracksAttempt(

@@ -8,9 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Shows the bytes of every write, decoded as ISO 8859-1, to {@code observer}. */
-record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
-    private record ObservedFile(DiskFile delegate, Consumer<String> observer) implements DiskFile {
+/** Shows the bytes of every write, decoded as ISO 8859-1, to {@code observer}, and runs {@code onRead} at each read. */
+record ObservedDisk(Disk delegate, Consumer<String> observer, Runnable onRead) implements Disk {
+    private record ObservedFile(DiskFile delegate, Consumer<String> observer, Runnable onRead) implements DiskFile {
         @Override
         public void write(long offset, ByteBuffer source) {
             byte[] bytes = new byte[source.remaining()];
@@ -26,11 +26,13 @@ record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer target) {
+            onRead.run();
             delegate.read(offset, target);
         }
 
         @Override
         public void readFromDevice(long offset, ByteBuffer target) {
+            onRead.run();
             delegate.readFromDevice(offset, target);
         }
 
@@ -57,12 +59,12 @@ record ObservedDisk(Disk delegate, Consumer<String> observer) implements Disk {
 
     @Override
     public DiskFile openFile(String name) {
-        return new ObservedFile(delegate.openFile(name), observer);
+        return new ObservedFile(delegate.openFile(name), observer, onRead);
     }
 
     @Override
     public DiskFile openDirectFile(String name) {
-        return new ObservedFile(delegate.openDirectFile(name), observer);
+        return new ObservedFile(delegate.openDirectFile(name), observer, onRead);
     }
 
     @Override

@@ -7,6 +7,9 @@ import java.util.random.RandomGenerator;
 final class SimulatedClock implements Clock {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
+    /** How long the running task has waited for reads, while simulated time stood still. */
+    long blockedNanos;
+
     private final EventQueue events;
     private final double rate;
     private long monotonicOffsetNanos;
@@ -53,6 +56,6 @@ final class SimulatedClock implements Clock {
     }
 
     private long getElapsedNanos() {
-        return (long) (events.getNowNanos() * rate);
+        return (long) ((events.getNowNanos() + blockedNanos) * rate);
     }
 }

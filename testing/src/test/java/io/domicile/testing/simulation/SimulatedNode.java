@@ -282,7 +282,8 @@ final class SimulatedNode implements DiskListener {
         Device openedDevice = device;
         return new ObservedDisk(
                 device.disk.openDirectory(name, completionExecutor, this::handleFatalError),
-                text -> cluster.monitor.residency.checkDiskWrite(openedDevice, text));
+                text -> cluster.monitor.residency.checkDiskWrite(openedDevice, text),
+                machine::chargeRead);
     }
 
     private void startProcess() {

@@ -193,12 +193,14 @@ final class SimulatedShard implements Network {
         if (machine.isPaused()) {
             machine.runTask(() -> execute(task));
         } else if (!stopped) {
+            machine.beginShardTask();
             try {
                 task.run();
                 requestFlush();
             } catch (RuntimeException e) {
                 node.handleFatalError(e);
             }
+            machine.endShardTask();
         }
     }
 
