@@ -139,7 +139,7 @@ public final class Shard {
             components.purger.tick();
             components.checkpointer.tick();
             components.witnesses.tick();
-            components.peers.persistDuePositions();
+            components.peers.persistDuePositions(components.health.isShuttingDown());
         }
         if (tickCount % TICKS_PER_DURABLE_END_RECORD == 0 || components.health.isShuttingDown()) {
             components.log.recordDurableEnd();

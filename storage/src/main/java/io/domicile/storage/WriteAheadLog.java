@@ -106,6 +106,15 @@ public interface WriteAheadLog extends AutoCloseable {
     /** Returns false while the disk is too full for more than the records of a checkpoint. */
     boolean hasCapacity();
 
+    /** Returns false while the disk is full, and the log has used half of its preallocated space beyond the reserve. */
+    boolean hasHeadroom();
+
+    /** Returns false while the disk is full, and the log has used half of its reserve. */
+    boolean hasReserve();
+
+    /** Returns whether the disk is full, and a truncation would release nothing because another shard's records are older. */
+    boolean isPinnedByOtherShard();
+
     /**
      * Returns whether records of {@code recordBytes} fit into the space that is preallocated. If not, later calls of
      * {@link #flush} preallocate it, if that leaves as much space free as it takes.

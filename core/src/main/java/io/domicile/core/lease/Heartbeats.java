@@ -254,7 +254,7 @@ public final class Heartbeats {
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
-                .setLogFull(!health.hasLogCapacity());
+                .setLogFull(!health.hasLogCapacity()).setLogReserveLow(!health.hasLogReserve());
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()

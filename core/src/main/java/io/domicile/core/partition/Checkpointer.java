@@ -182,7 +182,7 @@ public final class Checkpointer {
                 && (!truncates || log.reserveSpace(countUnappliedBytes()))) {
             // A mark would use up the log's reserve for nothing while the store cannot be saved, so that is tried
             // first.
-            startCheckpoint(truncates && (log.hasCapacity() || !lastCheckpointTruncated));
+            startCheckpoint(truncates && (log.hasHeadroom() || !lastCheckpointTruncated));
         } else if (truncates && isMarkDue()) {
             addMark();
         }
@@ -270,7 +270,8 @@ public final class Checkpointer {
 
     private boolean isCheckpointDue(boolean truncates) {
         long threshold = computeCheckpointBytes();
-        boolean needsTruncation = !truncationWaiters.isEmpty() || !log.hasCapacity() || log.getSizeBytes() >= threshold;
+        // While another shard's checkpoint lacks space, repeated marks would use up the reserve of the shared log.
+        boolean needsTruncation = !truncationWaiters.isEmpty() || ((!log.hasHeadroom() || log.getSizeBytes() >= threshold) && !log.isPinnedByOtherShard());
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         boolean hasOldMark = truncates && !marks.isEmpty() && log.getSizeBytes() >= threshold;
         return store.getDirtyBytes() >= threshold
@@ -314,7 +315,7 @@ public final class Checkpointer {
             });
             return;
         }
-        Mark mark = takeMarks(checkpointAwaited || !log.hasCapacity());
+        Mark mark = takeMarks(checkpointAwaited || !log.hasHeadroom());
         mark.storeCheckpoint.accept(() -> {
             storeCommits.recordTruncation(mark.logPosition);
             if (erasesLog) {

@@ -1,5 +1,8 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.raft.LogEntry;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
@@ -20,7 +23,8 @@ import java.util.function.Predicate;
  * the writes that they have admitted commit in that space. Otherwise those would block the group's log, and with it the
  * first commit of every later leader, on which reads depend.
  *
- * <p>Erasures are admitted until the logs have only their reserve left, which votes and starts need.
+ * <p>Erasures are admitted until the logs have only their reserve left, which votes and starts need. Edits of the
+ * catalog may use half of the reserve, so that nothing else can prevent a revocation.
  */
 final class FreeSpace implements DiskCapacity {
     private final ShardHealth health;
@@ -47,9 +51,16 @@ final class FreeSpace implements DiskCapacity {
 
     /** Returns whether the group's leader, which is this replica, may propose an erasure. */
     boolean admitsErasure(Membership membership) {
-        return health.hasLogCapacity()
-                && (hasQuorum(membership, true, FreeSpace::canAppend)
-                        || !hasQuorum(membership, true, Peer::isReachable));
+        return health.hasLogCapacity() && !lacksSpace(membership, FreeSpace::canAppend);
+    }
+
+    /** Returns whether the group's leader, which is this replica, may propose an edit of the catalog. */
+    boolean admitsCatalogEdit(Membership membership) {
+        return health.hasLogReserve() && !lacksSpace(membership, peer -> peer.hasLogReserve() && peer.isReachable());
+    }
+
+    private boolean lacksSpace(Membership membership, Predicate<Peer> hasSpace) {
+        return !hasQuorum(membership, true, hasSpace) && hasQuorum(membership, true, Peer::isReachable);
     }
 
     void tick() {
@@ -82,6 +93,14 @@ final class FreeSpace implements DiskCapacity {
     @Override
     public boolean hasLogCapacity() {
         return health.hasLogCapacity();
+    }
+
+    @Override
+    public boolean hasLogCapacityFor(LogEntry entry) {
+        ChangeView change = PartitionEntry.from(entry).getChange();
+        return Digest.isCatalog(change.getDigestHigh(), change.getDigestLow())
+                ? health.hasLogReserve()
+                : health.hasLogCapacity();
     }
 
     private boolean isNeededForCommit(Membership membership, Replica leader, Predicate<Peer> hasSpace) {

@@ -242,6 +242,11 @@ public final class OwnedCustomer {
         return partition.getFreeSpace().admitsErasure(group.getMembership());
     }
 
+    /** Returns whether this shard and a quorum of the owning group have log space for an edit of the catalog. */
+    public boolean admitsCatalogEdit() {
+        return partition.getFreeSpace().admitsCatalogEdit(group.getMembership());
+    }
+
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */
     public boolean isSpaceExhausted() {
         return partition.getFreeSpace().isExhausted(group.getMembership());

@@ -59,6 +59,7 @@ public final class Peer {
     private boolean healthy;
     private boolean hasCapacity;
     private boolean logFull;
+    private boolean logReserveLow;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
     private long frameDueMillis = NOT_DUE;
@@ -154,6 +155,10 @@ public final class Peer {
         return !logFull;
     }
 
+    public boolean hasLogReserve() {
+        return !logReserveLow;
+    }
+
     /** Notes that the disk of this session has already received data for {@code replica}. */
     public void confirmHolder(RemoteReplica replica) {
         confirmedHolders.add(replica);
@@ -213,6 +218,7 @@ public final class Peer {
         slowSyncMillis = reply.getSlowSyncMillis();
         hasCapacity = reply.getHasCapacity();
         logFull = reply.getLogFull();
+        logReserveLow = reply.getLogReserveLow();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }
 

@@ -84,9 +84,12 @@ public final class Peers {
         return witnessedDisks;
     }
 
-    /** Stores the positions that peers have reported, so that this shard recognizes a rollback after its own restart too. */
-    public void persistDuePositions() {
-        if (log.hasCapacity()) {
+    /**
+     * Stores the positions that peers have reported, so that this shard recognizes a rollback after its own restart too.
+     * On a full disk they would use up the space of erasures, so they stop at half of it until the shutdown.
+     */
+    public void persistDuePositions(boolean isShuttingDown) {
+        if (isShuttingDown ? log.hasCapacity() : log.hasHeadroom()) {
             long nowMillis = clock.getNowMillis();
             for (int index = 0; index < peers.size(); index++) {
                 peers.get(index).getDiskRecord().persistPositionIfDue(nowMillis);

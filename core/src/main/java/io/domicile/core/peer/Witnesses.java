@@ -164,7 +164,7 @@ public final class Witnesses {
     }
 
     private void runRound() {
-        if (log.hasCapacity()) {
+        if (log.hasHeadroom()) {
             witnessedDisks.persistChanges();
         }
         answeredPositions.forEach((nodeId, position) -> {

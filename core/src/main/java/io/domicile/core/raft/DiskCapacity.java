@@ -8,8 +8,11 @@ public interface DiskCapacity {
     /** Returns whether this follower may store entries with contents from {@code leader}. It is asked once per append. */
     boolean acceptsContents(Membership membership, Replica leader);
 
-    /** Returns whether the log has space for one more entry with contents. */
+    /** Returns whether the log has space beyond its reserve. */
     boolean hasLogCapacity();
+
+    /** Returns whether the log has space for {@code entry}, which has contents. */
+    boolean hasLogCapacityFor(LogEntry entry);
 
     /** Returns whether {@code leader} can commit a change only if this follower stores it in its log's reserve. */
     boolean mayUseLogReserve(Membership membership, Replica leader);

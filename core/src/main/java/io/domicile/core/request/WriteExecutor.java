@@ -339,7 +339,7 @@ final class WriteExecutor {
     /** Returns why the write cannot be accepted now, or null. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
         if (!customer.admitsContents()
-                && !(isAdmittedOnFullDisk(request) && customer.admitsErasure())
+                && !isAdmittedOnFullDisk(customer, request)
                 && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
@@ -355,11 +355,11 @@ final class WriteExecutor {
     }
 
     /** An erase frees space, and a revocation must not wait for any. Periodic reports would leave no log space for either. */
-    private static boolean isAdmittedOnFullDisk(RequestView request) {
+    private static boolean isAdmittedOnFullDisk(OwnedCustomer customer, RequestView request) {
         return request.hasTransaction()
                 ? request.isForCatalog()
-                        && !Catalog.accessesReport(request.toMessage().getTransaction())
-                : Requests.isErase(request.toMessage());
+                        && !Catalog.accessesReport(request.toMessage().getTransaction()) && customer.admitsCatalogEdit()
+                : Requests.isErase(request.toMessage()) && customer.admitsErasure();
     }
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */

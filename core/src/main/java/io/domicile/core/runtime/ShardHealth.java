@@ -62,6 +62,10 @@ public final class ShardHealth {
         return log.hasCapacity();
     }
 
+    public boolean hasLogReserve() {
+        return log.hasReserve();
+    }
+
     /** Returns whether changes arrive faster than checkpoints save them. */
     public boolean isBacklogged() {
         return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes;

@@ -369,6 +369,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean hasLogCapacityFor(LogEntry entry) {
+        return true;
+    }
+
+    @Override
     public boolean hasLogCapacity() {
         return true;
     }

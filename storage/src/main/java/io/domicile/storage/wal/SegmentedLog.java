@@ -339,7 +339,26 @@ public final class SegmentedLog implements WriteAheadLog {
 
     @Override
     public boolean hasCapacity() {
-        return !allocationFailed || getSpareBytes() > settings.reserveBytes();
+        return canAppend(settings.reserveBytes());
+    }
+
+    @Override
+    public boolean hasHeadroom() {
+        return canAppend(settings.reserveBytes() + settings.headroomBytes() / 2);
+    }
+
+    @Override
+    public boolean hasReserve() {
+        return canAppend(settings.reserveBytes() / 2);
+    }
+
+    private boolean canAppend(long byteCount) {
+        return !allocationFailed || getSpareBytes() > byteCount;
+    }
+
+    @Override
+    public boolean isPinnedByOtherShard() {
+        return allocationFailed && getStart().offset() > log.getManifest().getStartOffset();
     }
 
     @Override

@@ -35,7 +35,6 @@ class FullDiskCatalogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An edit may not use the log's reserve", withExceptions = KnownBugException.class)
     void revocationIsAcceptedWhenLogsHaveOnlyTheirReserve() {
         FaultScript.run(script -> {
             fillDisks(script, 0, 1);
@@ -47,7 +46,7 @@ class FullDiskCatalogTest {
             editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, user));
             script.runForMillis(10_000);
 
-            KnownBugException.throwIf(editor.hasRequiredEdit(), "the catalog refuses the revocation");
+            assertThat(editor.hasRequiredEdit()).isFalse();
         });
     }
 

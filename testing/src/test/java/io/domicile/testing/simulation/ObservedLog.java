@@ -163,6 +163,21 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public boolean hasHeadroom() {
+        return delegate.hasHeadroom();
+    }
+
+    @Override
+    public boolean hasReserve() {
+        return delegate.hasReserve();
+    }
+
+    @Override
+    public boolean isPinnedByOtherShard() {
+        return delegate.isPinnedByOtherShard();
+    }
+
+    @Override
     public void close() {
         delegate.close();
     }
