@@ -103,6 +103,10 @@ public final class Purger {
      * as those of removed replicas. Other purges do not wait for its checkpoint.
      */
     public void requestFullPurge(Runnable onErased) {
+        if (!store.hasCapacity()) {
+            // The checkpoint may need the space of the removed customers.
+            requestPurge();
+        }
         checkpointer.requestLogErasure(() -> {
             requestPurge();
             nextPurge.completionWaiters.add(onErased);

@@ -51,7 +51,6 @@ class FullDiskCatalogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The purge waits behind a stalled checkpoint", withExceptions = KnownBugException.class)
     void drainedNodeWithoutFreeSpaceIsReleased() {
         FaultScript.run(script -> {
             fillDisks(script, 0, 0);
@@ -63,10 +62,7 @@ class FullDiskCatalogTest {
             script.waitUntil(() -> script.listGroups(node).isEmpty());
             script.runForMillis(30_000);
 
-            boolean wasHolder = isHolder(script, node);
-            node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
-            script.waitUntil(() -> !isHolder(script, node));
-            KnownBugException.throwIf(wasHolder, "the node erases its replicas only with free space");
+            assertThat(isHolder(script, node)).isFalse();
         });
     }
 

@@ -82,7 +82,6 @@ class FullDiskErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The purge waits behind a stalled checkpoint", withExceptions = KnownBugException.class)
     void erasureFinishesWhileCheckpointLacksSpace() {
         // Whether the log has space beyond its reserve depends on its position in a segment, so the sizes span one.
         boolean wasAccepted = false;
@@ -119,7 +118,7 @@ class FullDiskErasureTest {
 
             MoveState state =
                     script.await(startErasure(script, neighbor)).getMove().getState();
-            KnownBugException.throwIf(state != MoveState.MOVE_STATE_DONE, "the erasure has state " + state);
+            assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE);
         });
         return wasAccepted.get();
     }

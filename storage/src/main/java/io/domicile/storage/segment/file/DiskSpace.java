@@ -22,6 +22,9 @@ public final class DiskSpace {
 
     private long measuredNanos;
 
+    /** The least free space for which a job waits, or {@link Long#MAX_VALUE}. */
+    private long awaitedBytes = Long.MAX_VALUE;
+
     public DiskSpace(Disk disk, SegmentFiles files, int segmentBytes, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         measuredNanos = nanoClock.getAsLong();
@@ -57,6 +60,28 @@ public final class DiskSpace {
 
     private long computeRequiredBytes(long byteCount) {
         return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
+    }
+
+    /**
+     * Returns whether the spares and the disk have segments for {@code byteCount}. Otherwise the caller waits for {@link
+     * #hasAwaitedSpace}. No step may be in progress.
+     */
+    public boolean checkSegmentSpace(long byteCount) {
+        long requiredBytes = (Math.ceilDiv(byteCount, segmentBytes) - files.getSpareCount()) * segmentBytes;
+        if (requiredBytes <= 0 || queryUsableBytes() >= requiredBytes) {
+            return true;
+        }
+        awaitedBytes = Math.min(awaitedBytes, requiredBytes);
+        return false;
+    }
+
+    /** Returns whether a {@link #checkSegmentSpace} that failed since {@link #clearAwaitedSpace} would succeed now. */
+    public boolean hasAwaitedSpace() {
+        return awaitedBytes != Long.MAX_VALUE && queryUsableBytes() >= awaitedBytes;
+    }
+
+    public void clearAwaitedSpace() {
+        awaitedBytes = Long.MAX_VALUE;
     }
 
     public long getUsableBytes() {

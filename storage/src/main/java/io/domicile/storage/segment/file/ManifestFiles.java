@@ -105,13 +105,15 @@ public final class ManifestFiles {
         if (requiredBytes <= capacityBytes) {
             return true;
         }
-        if (!allocateCopies(GROWTH_FACTOR * requiredBytes)) {
+        boolean hasGrown = allocateCopies(GROWTH_FACTOR * requiredBytes);
+        // After an open, the files can be larger than capacityBytes.
+        if (!hasGrown && !allocateCopies(requiredBytes)) {
             return false;
         }
         if (capacityBytes == 0) {
             writeManifest(Manifest.EMPTY);
         }
-        capacityBytes = GROWTH_FACTOR * requiredBytes;
+        capacityBytes = hasGrown ? GROWTH_FACTOR * requiredBytes : requiredBytes;
         return true;
     }
 

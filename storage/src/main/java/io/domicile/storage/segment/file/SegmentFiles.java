@@ -181,7 +181,7 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     /** Adds a spare file if the disk has room. */
-    public void allocateSpare(int sizeBytes) {
+    void allocateSpare(int sizeBytes) {
         int slot = findFreeSlot();
         if (allocateDurably(slot, sizeBytes)) {
             occupiedSlots.set(slot);

@@ -96,6 +96,17 @@ public final class SegmentLog {
         return nextSegmentId - 1;
     }
 
+    public int getFreeHeadBytes() {
+        return head == null ? 0 : Math.max(0, head.getFreeBytes());
+    }
+
+    /** Adds a spare file and its row in the manifest, if the disk has room. */
+    public void allocateSpare() {
+        if (manifestFiles.reserveSpace(segments.size() + 1)) {
+            files.allocateSpare(segmentBytes);
+        }
+    }
+
     /** Returns the result of the last {@link #measureLiveBytes}, which each commit calls. Any thread may call it. */
     public long getLiveBytes() {
         return liveBytes;

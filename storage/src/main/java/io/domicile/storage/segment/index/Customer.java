@@ -196,7 +196,7 @@ public final class Customer {
         return generation + digestHigh + clockReading + descriptor + state + (flushing == null ? 0 : 1);
     }
 
-    boolean hasPendingChanges() {
+    public boolean hasPendingChanges() {
         return pending != null || getUnsortedBytes() != 0;
     }
 

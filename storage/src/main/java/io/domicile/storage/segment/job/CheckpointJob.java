@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.job;
 
+import java.util.Objects;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
@@ -34,6 +35,9 @@ public final class CheckpointJob implements Job {
     private final Spiller spiller;
     private final Cleaner cleaner;
     private @Nullable Request current;
+
+    /** The checkpoint's next customer, whose changes did not fit. */
+    private @Nullable Customer waitingCustomer;
 
     private int flushedCount;
     private long flushedBytes;
@@ -83,12 +87,15 @@ public final class CheckpointJob implements Job {
         if (request == null) {
             return null;
         }
-        List<Changes> batch = flusher.freezeChanges(request.customers, stepBytes);
+        List<Changes> batch = flusher.freezeChanges(request.eraser == null ? limitToFreeSpace(request.customers) : request.customers, stepBytes);
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
             batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());
             cleaner.advanceHorizon();
             return () -> flusher.writeChanges(batch);
+        }
+        if (waitingCustomer != null) {
+            return null;
         }
         boolean awaitsCleaner = cleaner.hasDamagedSegments();
         if (awaitsCleaner) {
@@ -98,6 +105,34 @@ public final class CheckpointJob implements Job {
             return null;
         }
         return () -> commitAndErase(request);
+    }
+
+    /** Returns the customers up to the first one with whom the step would take the space of purges or of the cleaner. */
+    private Iterator<Customer> limitToFreeSpace(Iterator<Customer> customers) {
+        return new Iterator<>() {
+            private long plannedBytes = cleaner.getRemainingBytes();
+            private long nextBytes;
+
+            @Override
+            public boolean hasNext() {
+                if (waitingCustomer == null) {
+                    if (!customers.hasNext()) {
+                        return false;
+                    }
+                    waitingCustomer = customers.next();
+                }
+                nextBytes = flusher.estimateOutputBytes(waitingCustomer);
+                return nextBytes == 0 || storage.canAppendBesidePurges(plannedBytes + nextBytes);
+            }
+
+            @Override
+            public Customer next() {
+                Customer customer = Objects.requireNonNull(waitingCustomer);
+                waitingCustomer = null;
+                plannedBytes += nextBytes;
+                return customer;
+            }
+        };
     }
 
     private Runnable commitAndErase(Request request) {

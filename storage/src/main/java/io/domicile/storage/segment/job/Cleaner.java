@@ -107,6 +107,11 @@ public final class Cleaner implements Job {
         }
     }
 
+    /** Returns the live bytes that the cleaner has yet to copy before it releases a segment. */
+    long getRemainingBytes() {
+        return current == null ? 0 : current.segment.liveBytes;
+    }
+
     /** Speeds up the work on the current segment, because another job waits for it. */
     void expediteSegment() {
         scheduler.setDebt(BackgroundWork.CLEANING, 1);
@@ -125,10 +130,10 @@ public final class Cleaner implements Job {
         }
         Victim victim = current;
         if (victim == null) {
-            Segment sparseSegment = policy.selectVictim();
+            Segment sparseSegment = policy.selectVictim(this::canEvacuate);
             scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
             Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentToRewrite(storage.log());
-            return segment == null ? null : () -> listCustomers(segment);
+            return segment == null || !canEvacuate(segment) ? null : () -> listCustomers(segment);
         }
         List<Changes> batch = flusher.freezeChanges(victim.customersToFlush, stepBytes);
         if (!batch.isEmpty()) {
@@ -149,6 +154,11 @@ public final class Cleaner implements Job {
             victim.customers.add(Objects.requireNonNull(index.find(victim.digests.remove())));
         }
         return () -> evacuateCustomers(victim, stepBytes);
+    }
+
+    /** An evacuation may use the space of purges, since it releases a whole segment. */
+    private boolean canEvacuate(Segment segment) {
+        return storage.canAppend(segment.liveBytes);
     }
 
     private void prefetchIndexEntries(Iterator<Digest> digests) {

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.job;
 
+import java.util.function.Predicate;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -56,7 +57,7 @@ public final class CleaningPolicy {
     }
 
     @Nullable
-    Segment selectVictim() {
+    Segment selectVictim(Predicate<Segment> canEvacuate) {
         if (satisfied) {
             return null;
         }
@@ -73,16 +74,16 @@ public final class CleaningPolicy {
         debt = Math.max(excessBytes, (double) excessEntryCount * TYPICAL_ITEM_BYTES) / debtLimitBytes;
         satisfied = excessBytes <= 0 && excessEntryCount <= 0;
         if (excessBytes > 0) {
-            return findMostProfitable(Segment::getDeadBytes);
+            return findMostProfitable(Segment::getDeadBytes, canEvacuate);
         }
-        return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount) : null;
+        return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount, canEvacuate) : null;
     }
 
     /**
      * Maximizes the gain per byte of work, weighted by age: the runs of a new segment are still being merged away, so
      * cleaning it later is cheaper. The age is limited, so that it cannot make up for a negligible gain.
      */
-    private @Nullable Segment findMostProfitable(ToDoubleFunction<Segment> gain) {
+    private @Nullable Segment findMostProfitable(ToDoubleFunction<Segment> gain, Predicate<Segment> canEvacuate) {
         Segment best = null;
         double bestScore = 0;
         for (Segment segment : log.getSegments()) {
@@ -90,7 +91,7 @@ public final class CleaningPolicy {
             double score = gain.applyAsDouble(segment)
                     * (double) age
                     / ((double) segment.liveBytes + FIXED_WORK_RATIO * segment.sizeBytes);
-            if (score > bestScore && isEligible(segment)) {
+            if (score > bestScore && isEligible(segment) && canEvacuate.test(segment)) {
                 best = segment;
                 bestScore = score;
             }

@@ -83,6 +83,23 @@ public final class Flusher {
         return batch;
     }
 
+    /** Returns about how much the customer's pending changes can append, or 0 if they only erase or remove it. */
+    long estimateOutputBytes(Customer customer) {
+        if (!customer.hasPendingChanges()) {
+            return 0;
+        }
+        long recordBytes = ChangeBuffer.estimatePendingBytes(customer);
+        boolean isCleared = customer.pending != null && customer.pending.cleared;
+        if (isCleared && recordBytes == 0) {
+            return 0;
+        }
+        if (!isCleared && recordBytes > 0) {
+            long mergedBytes = Math.min(recordBytes + Runs.sumBytes(customer.extents), computeMaxInputBytes(recordBytes));
+            recordBytes = Math.max(recordBytes, mergedBytes);
+        }
+        return recordBytes + ChangeBuffer.estimateDescriptorBytes(customer);
+    }
+
     /** Writes frozen changes, in a step. */
     Runnable writeChanges(List<Changes> batch) {
         ExtentReader reader = storage.stepReader();
@@ -131,14 +148,14 @@ public final class Flusher {
                 0,
                 0,
                 changes.estimateEncodedBytes(),
-                computeMaxInputBytes(changes));
+                computeMaxInputBytes(changes.estimateEncodedBytes()));
     }
 
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
-    private long computeMaxInputBytes(Changes changes) {
+    private long computeMaxInputBytes(long changedBytes) {
         SegmentStoreSettings settings = storage.settings();
         return settings.extentBytes()
-                + 2 * Math.min(changes.estimateEncodedBytes(), (long) MAX_ABSORBED_STEPS * settings.stepBytes());
+                + 2 * Math.min(changedBytes, (long) MAX_ABSORBED_STEPS * settings.stepBytes());
     }
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {
@@ -219,7 +236,7 @@ public final class Flusher {
                         shadowedBytes,
                         merger.getLockedExtentCount(changes.customer),
                         memtable.getEncodedBytes(),
-                        computeMaxInputBytes(changes));
+                        computeMaxInputBytes(changes.estimateEncodedBytes()));
             }
             MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
             cursor.addMemtable(memtable);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Runs the steps of the jobs one at a time, round-robin, so that a long job delays the others by one step only.
  *
  * <p>A step is published only after its appends have been written. While the disk is too full for that, the pipeline
- * is stalled. It has no clock, so it retries when {@link #resumeIfStalled} finds free space.
+ * is stalled. It has no clock, so it retries when {@link #resumeIfStalled} finds free space. A stall would stop purges
+ * too, so checkpoints, merges and the cleaner plan only steps that they expect to fit.
  */
 public final class Pipeline implements AutoCloseable {
     /** A paced step is this fraction of a full one. It counts as at least that fraction of itself, for its reads. */
@@ -62,6 +63,7 @@ public final class Pipeline implements AutoCloseable {
         if (busy || closed) {
             return;
         }
+        space.clearAwaitedSpace();
         int firstIndex = jobs.get(lastJobIndex).isExclusive() ? lastJobIndex : lastJobIndex + 1;
         for (int attempt = 0; attempt < jobs.size(); attempt++) {
             int jobIndex = (firstIndex + attempt) % jobs.size();
@@ -86,6 +88,9 @@ public final class Pipeline implements AutoCloseable {
     public boolean resumeIfStalled() {
         Runnable publication = stalledPublication;
         if (publication == null) {
+            if (!busy && space.hasAwaitedSpace()) {
+                startNextStep();
+            }
             return false;
         }
         if (closed || space.queryUsableBytes() < log.getRequiredSpaceBytes()) {

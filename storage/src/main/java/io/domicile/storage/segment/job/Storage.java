@@ -29,6 +29,23 @@ public record Storage(
         ExtentReader stepReader,
         ExtentBuilder extentBuilder,
         DeletionRetention deletionRetention) {
+    /** Metadata and padding add about this fraction to the size of records. */
+    private static final int OVERHEAD_DIVISOR = 8;
+
+    /** Returns, between steps, whether about {@code byteCount} can be appended without a stall of the pipeline. */
+    boolean canAppend(long byteCount) {
+        return space.checkSegmentSpace(addOverhead(byteCount) - log.getFreeHeadBytes());
+    }
+
+    /** Like {@link #canAppend}, but leaves half a segment for the descriptors of purges. */
+    boolean canAppendBesidePurges(long byteCount) {
+        return space.checkSegmentSpace(addOverhead(byteCount) + settings.segmentBytes() / 2 - log.getFreeHeadBytes());
+    }
+
+    private static long addOverhead(long byteCount) {
+        return byteCount + byteCount / OVERHEAD_DIVISOR;
+    }
+
     /** Starts a run, in a step. The previous one must be finished or abandoned. */
     RunWriter startRun(RunWriter.Target target) {
         return new RunWriter(log, settings, extentBuilder, target, deletionRetention.isEnabled());
