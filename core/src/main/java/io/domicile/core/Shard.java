@@ -264,6 +264,7 @@ public final class Shard {
     public ShardStatus getStatus() {
         return components.operatorCommands.getStatus().toBuilder()
                 .setLiveBytes(components.store.getLiveBytes())
+                .addAllRefusedReports(components.health.getRefusedReports().listReports())
                 .setLogBytes(components.log.getSizeBytes())
                 .setUnsavedBytes(components.store.getDirtyBytes())
                 .setCheckpointDebt((float) components.scheduler.getDebt(BackgroundWork.CHECKPOINT))
@@ -283,6 +284,7 @@ public final class Shard {
         components.waitList.wakeForPolling();
         components.heartbeats.updateLinks();
         components.health.checkDiskSpace(components.localShard);
+        components.health.getRefusedReports().expireReports(components.clock.getNowMillis());
         components.bootstrap.tick();
         components.holders.tick();
         components.recovery.advancePlans();

@@ -116,7 +116,7 @@ public final class Catalog {
 
     public CompletableFuture<List<NodeReport>> readReports() {
         return readPages(REPORT_PREFIX, ByteString.EMPTY, new ArrayList<>())
-                .thenApply(records -> records.stream().map(Catalog::parseReport).toList());
+                .thenApply(records -> records.stream().map(StoredRecord::getValue).map(Catalog::parseReport).toList());
     }
 
     public CompletableFuture<List<ByteString>> readHistory() {
@@ -147,8 +147,15 @@ public final class Catalog {
     }
 
     public static boolean accessesReport(Transaction transaction) {
-        return transaction.getOperationsList().stream()
-                .anyMatch(operation -> operation.getKey().toStringUtf8().startsWith(REPORT_PREFIX));
+        return transaction.getOperationsList().stream().anyMatch(Catalog::hasReportKey);
+    }
+
+    public static boolean isReportPut(Operation operation) {
+        return operation.getType() == OperationType.OPERATION_TYPE_PUT && hasReportKey(operation);
+    }
+
+    private static boolean hasReportKey(Operation operation) {
+        return operation.getKey().toStringUtf8().startsWith(REPORT_PREFIX);
     }
 
     CompletableFuture<TransactionResult> deleteReport(int nodeId) {
@@ -216,9 +223,9 @@ public final class Catalog {
         return MapRanges.getFirstVersion(Floors.getIncarnation(catalogVersion));
     }
 
-    private static NodeReport parseReport(StoredRecord stored) {
+    static NodeReport parseReport(ByteString encoded) {
         try {
-            return NodeReport.parseFrom(stored.getValue());
+            return NodeReport.parseFrom(encoded);
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException("the catalog holds a malformed node report", e);
         }

@@ -1,5 +1,8 @@
 package io.domicile.core.catalog;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
@@ -39,6 +42,10 @@ public final class CatalogAgent {
     private final Clock clock;
     private final BalancerSettings settings;
     private final AtomicBoolean roundInFlight = new AtomicBoolean();
+
+    /** By node id. They replace the stored reports until the catalog accepts one of this node again. */
+    private final Map<Integer, NodeReport> refusedReports = new TreeMap<>();
+
     private @Nullable NodeMonitor monitor;
     private Set<Integer> deadNodeIds = Set.of();
     private boolean mapConfirmed;
@@ -70,25 +77,55 @@ public final class CatalogAgent {
 
     private CompletableFuture<Void> runRound(List<ShardStatus> statuses) {
         return catalog.writeReport(createReport(statuses))
-                // Full disks refuse reports, but not edits of the map. The balancer must not run on stale reports.
-                .exceptionallyCompose(failure -> catalog.readRevision()
-                        .thenCompose(this::updateLocalMap)
-                        .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-                .thenCompose(revision -> updateLocalMap(revision).thenCompose(updated -> {
-                    if (!mapConfirmed) {
-                        mapConfirmed = true;
-                        host.confirmMap();
-                    }
-                    if (isBalancer(host.getTopology(), statuses)) {
-                        return catalog.readReports()
-                                .thenCompose(reports -> runBalancer(
-                                        revision,
-                                        reports,
-                                        statuses.getFirst().getRecovery().getIncarnation()));
-                    }
-                    monitor = null;
-                    return CompletableFuture.completedFuture(null);
-                }));
+                .handle((revision, failure) -> failure == null
+                        ? finishRound(revision, statuses, false)
+                        // Full disks refuse reports, but not edits of the map.
+                        : catalog.readRevision().thenCompose(read -> finishRound(read, statuses, true))
+                                .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure)))
+                .thenCompose(round -> round);
+    }
+
+    private CompletableFuture<Void> finishRound(Catalog.Revision revision, List<ShardStatus> statuses, boolean hasReportFailed) {
+        return updateLocalMap(revision).thenCompose(_ -> {
+            if (!mapConfirmed && !hasReportFailed) {
+                mapConfirmed = true;
+                host.confirmMap();
+            }
+            if (!isBalancer(host.getTopology(), statuses)) {
+                monitor = null;
+                refusedReports.clear();
+                return CompletableFuture.completedFuture(null);
+            }
+            if (!updateRefusedReports(statuses, hasReportFailed)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            int incarnation = statuses.getFirst().getRecovery().getIncarnation();
+            return catalog.readReports().thenCompose(stored -> runBalancer(revision, addRefusedReports(stored), incarnation));
+        });
+    }
+
+    /** Returns false if the balancer would run on stale reports. */
+    private boolean updateRefusedReports(List<ShardStatus> statuses, boolean hasReportFailed) {
+        if (!hasReportFailed) {
+            if (!refusedReports.isEmpty()) {
+                // The change to an older, stored report would count as liveness.
+                monitor = null;
+                refusedReports.clear();
+            }
+            return true;
+        }
+        List<NodeReport> reports = statuses.stream()
+                .flatMap(status -> status.getRefusedReportsList().stream())
+                .map(Catalog::parseReport)
+                .toList();
+        reports.forEach(report -> refusedReports.put(report.getNodeId(), report));
+        return !reports.isEmpty();
+    }
+
+    private List<NodeReport> addRefusedReports(List<NodeReport> storedReports) {
+        return Stream.concat(
+                storedReports.stream().filter(report -> !refusedReports.containsKey(report.getNodeId())),
+                refusedReports.values().stream()).toList();
     }
 
     private NodeReport createReport(List<ShardStatus> statuses) {

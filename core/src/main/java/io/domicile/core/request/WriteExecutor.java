@@ -344,6 +344,12 @@ final class WriteExecutor {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             responses.markResidence(customer.getPlacement());
+            // Without reports the balancer stops, so its maps leave the logs' reserve to revocations.
+            if (request.isForCatalog() && customer.admitsErasure()) {
+                request.toMessage().getTransaction().getOperationsList().stream()
+                        .filter(Catalog::isReportPut)
+                        .forEach(put -> health.getRefusedReports().putReport(put.getKey(), put.getValue()));
+            }
             return refusal;
         }
         if (customer.countGroupProposals() >= settings.maxPendingRequests()

@@ -21,6 +21,7 @@ public final class ShardHealth {
     private final Durability durability;
     private final long checkpointBytes;
     private final int busyRequestRate;
+    private final RefusedReports refusedReports = new RefusedReports();
     private long sampleStartMillis;
     private long sampledRequestCount;
     private boolean busy;
@@ -56,6 +57,10 @@ public final class ShardHealth {
 
     public boolean isDiskFull() {
         return diskFull;
+    }
+
+    public RefusedReports getRefusedReports() {
+        return refusedReports;
     }
 
     public boolean hasLogCapacity() {

@@ -67,7 +67,6 @@ class FullDiskCatalogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The balancer needs reports, which need space", withExceptions = KnownBugException.class)
     void addedNodeGetsReplicasWithTwoFullRegions() {
         FaultScript.run(script -> {
             fillDisks(script, 0, 1);
@@ -76,7 +75,7 @@ class FullDiskCatalogTest {
 
             Topology topology = script.cluster.maps.getTopology();
             int nodeId = topology.findNode(name).orElseThrow().id();
-            KnownBugException.throwIf(topology.listPartitions(nodeId).isEmpty(), name + " has no replica");
+            assertThat(topology.listPartitions(nodeId)).isNotEmpty();
         });
     }
 
