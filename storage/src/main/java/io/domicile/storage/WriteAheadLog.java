@@ -104,13 +104,16 @@ public interface WriteAheadLog extends AutoCloseable {
     long getSizeBytes();
 
     /** Returns false while the disk is too full for more than the records of a checkpoint. */
-    boolean hasCapacity();
+    default boolean hasCapacity() {
+        return hasSpaceFor(LogPriority.ADMITTED_CHANGE);
+    }
 
-    /** Returns false while the disk is full, and the log has used half of its preallocated space beyond the reserve. */
-    boolean hasHeadroom();
+    default boolean hasSpaceFor(LogPriority priority) {
+        return priority.level >= getMinPriority().level;
+    }
 
-    /** Returns false while the disk is full, and the log has used half of its reserve. */
-    boolean hasReserve();
+    /** Returns the lowest priority for which the log has space. */
+    LogPriority getMinPriority();
 
     /** Returns whether the disk is full, and a truncation would release nothing because another shard's records are older. */
     boolean isPinnedByOtherShard();

@@ -254,7 +254,7 @@ public final class Heartbeats {
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
-                .setLogFull(!health.hasLogCapacity()).setLogReserveLow(!health.hasLogReserve());
+                .setMinLogPriority(health.getMinLogPriority().level);
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
@@ -57,6 +58,9 @@ final class ErasureAnnouncement {
     /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
     long advanceAnnouncement(OwnedCustomer customer) {
         if (pendingWitnesses.isEmpty()) {
+            if (!customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
+                return Settlement.MAX_HOLDER_POLL_MILLIS;
+            }
             Placement placement = customer.getPlacement();
             customer.propose(
                     Moves.setMoves(

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.storage.LogPriority;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
@@ -138,7 +139,7 @@ final class Settlement {
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
                 && awaitedWitnesses.isEmpty()
-                && knowsAllHolders(customer)) {
+                && knowsAllHolders(customer) && customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
             if (tryFinish(customer, move)) {
                 return MoveDriver.PROPOSED;
             }

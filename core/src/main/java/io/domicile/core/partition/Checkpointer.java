@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.runtime.Counter;
@@ -182,7 +183,7 @@ public final class Checkpointer {
                 && (!truncates || log.reserveSpace(countUnappliedBytes()))) {
             // A mark would use up the log's reserve for nothing while the store cannot be saved, so that is tried
             // first.
-            startCheckpoint(truncates && (log.hasHeadroom() || !lastCheckpointTruncated));
+            startCheckpoint(truncates && (log.hasSpaceFor(LogPriority.PERIODIC) || !lastCheckpointTruncated));
         } else if (truncates && isMarkDue()) {
             addMark();
         }
@@ -271,7 +272,7 @@ public final class Checkpointer {
     private boolean isCheckpointDue(boolean truncates) {
         long threshold = computeCheckpointBytes();
         // While another shard's checkpoint lacks space, repeated marks would use up the reserve of the shared log.
-        boolean needsTruncation = !truncationWaiters.isEmpty() || ((!log.hasHeadroom() || log.getSizeBytes() >= threshold) && !log.isPinnedByOtherShard());
+        boolean needsTruncation = !truncationWaiters.isEmpty() || ((!log.hasSpaceFor(LogPriority.PERIODIC) || log.getSizeBytes() >= threshold) && !log.isPinnedByOtherShard());
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         boolean hasOldMark = truncates && !marks.isEmpty() && log.getSizeBytes() >= threshold;
         return store.getDirtyBytes() >= threshold
@@ -315,7 +316,7 @@ public final class Checkpointer {
             });
             return;
         }
-        Mark mark = takeMarks(checkpointAwaited || !log.hasHeadroom());
+        Mark mark = takeMarks(checkpointAwaited || !log.hasSpaceFor(LogPriority.PERIODIC));
         mark.storeCheckpoint.accept(() -> {
             storeCommits.recordTruncation(mark.logPosition);
             if (erasesLog) {

@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
@@ -23,8 +24,7 @@ import java.util.function.Predicate;
  * the writes that they have admitted commit in that space. Otherwise those would block the group's log, and with it the
  * first commit of every later leader, on which reads depend.
  *
- * <p>Erasures are admitted until the logs have only their reserve left, which votes and starts need. Edits of the
- * catalog may use half of the reserve, so that nothing else can prevent a revocation.
+ * <p>Other changes are admitted by their {@link LogPriority}.
  */
 final class FreeSpace implements DiskCapacity {
     private final ShardHealth health;
@@ -49,18 +49,11 @@ final class FreeSpace implements DiskCapacity {
         return health.hasCapacity();
     }
 
-    /** Returns whether the group's leader, which is this replica, may propose an erasure. */
-    boolean admitsErasure(Membership membership) {
-        return health.hasLogCapacity() && !lacksSpace(membership, FreeSpace::canAppend);
-    }
-
-    /** Returns whether the group's leader, which is this replica, may propose an edit of the catalog. */
-    boolean admitsCatalogEdit(Membership membership) {
-        return health.hasLogReserve() && !lacksSpace(membership, peer -> peer.hasLogReserve() && peer.isReachable());
-    }
-
-    private boolean lacksSpace(Membership membership, Predicate<Peer> hasSpace) {
-        return !hasQuorum(membership, true, hasSpace) && hasQuorum(membership, true, Peer::isReachable);
+    /** Returns whether the group's leader, which is this replica, may propose a change of {@code priority}. */
+    boolean admitsChange(Membership membership, LogPriority priority) {
+        return health.hasLogSpaceFor(priority)
+                && (hasQuorum(membership, true, peer -> canAppend(peer, priority))
+                        || !hasQuorum(membership, true, Peer::isReachable));
     }
 
     void tick() {
@@ -87,20 +80,19 @@ final class FreeSpace implements DiskCapacity {
 
     @Override
     public boolean mayUseLogReserve(Membership membership, Replica leader) {
-        return isNeededForCommit(membership, leader, FreeSpace::canAppend);
+        return isNeededForCommit(membership, leader, peer -> canAppend(peer, LogPriority.ADMITTED_CHANGE));
     }
 
     @Override
     public boolean hasLogCapacity() {
-        return health.hasLogCapacity();
+        return health.hasLogSpaceFor(LogPriority.ADMITTED_CHANGE);
     }
 
     @Override
     public boolean hasLogCapacityFor(LogEntry entry) {
         ChangeView change = PartitionEntry.from(entry).getChange();
-        return Digest.isCatalog(change.getDigestHigh(), change.getDigestLow())
-                ? health.hasLogReserve()
-                : health.hasLogCapacity();
+        boolean isForCatalog = Digest.isCatalog(change.getDigestHigh(), change.getDigestLow());
+return health.hasLogSpaceFor(isForCatalog ? LogPriority.CATALOG_EDIT : LogPriority.ADMITTED_CHANGE);
     }
 
     private boolean isNeededForCommit(Membership membership, Replica leader, Predicate<Peer> hasSpace) {
@@ -108,8 +100,8 @@ final class FreeSpace implements DiskCapacity {
                 && !hasQuorum(membership, false, peer -> peer.getNodeId() == leader.nodeId() || hasSpace.test(peer));
     }
 
-    private static boolean canAppend(Peer peer) {
-        return peer.hasLogCapacity() && peer.isReachable();
+    private static boolean canAppend(Peer peer, LogPriority priority) {
+        return peer.hasLogSpaceFor(priority) && peer.isReachable();
     }
 
     private static boolean canStore(Peer peer) {

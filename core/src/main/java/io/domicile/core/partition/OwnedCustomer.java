@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.raft.Leader;
@@ -237,14 +238,13 @@ public final class OwnedCustomer {
         return partition.getFreeSpace().admitsContents(getPlacement().getHome(), group);
     }
 
-    /** Returns whether this shard and a quorum of the owning group have log space for a change without contents. */
-    public boolean admitsErasure() {
-        return partition.getFreeSpace().admitsErasure(group.getMembership());
+    /** Returns whether this shard and a quorum of the owning group have log space for a change of {@code priority}. */
+public boolean admitsChange(LogPriority priority) {
+return partition.getFreeSpace().admitsChange(group.getMembership(), priority);
     }
 
-    /** Returns whether this shard and a quorum of the owning group have log space for an edit of the catalog. */
-    public boolean admitsCatalogEdit() {
-        return partition.getFreeSpace().admitsCatalogEdit(group.getMembership());
+    public boolean admitsErasure() {
+        return admitsChange(LogPriority.ERASURE);
     }
 
     /** Returns whether too few reachable voters have space, so that no other leader would admit contents either. */

@@ -1,5 +1,6 @@
 package io.domicile.core.peer;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
@@ -58,8 +59,7 @@ public final class Peer {
     private int slowSyncMillis;
     private boolean healthy;
     private boolean hasCapacity;
-    private boolean logFull;
-    private boolean logReserveLow;
+    private int minLogPriorityLevel;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
     private long frameDueMillis = NOT_DUE;
@@ -151,12 +151,8 @@ public final class Peer {
         return hasCapacity;
     }
 
-    public boolean hasLogCapacity() {
-        return !logFull;
-    }
-
-    public boolean hasLogReserve() {
-        return !logReserveLow;
+    public boolean hasLogSpaceFor(LogPriority priority) {
+ return priority.level >= minLogPriorityLevel;
     }
 
     /** Notes that the disk of this session has already received data for {@code replica}. */
@@ -217,8 +213,7 @@ public final class Peer {
         healthy = reply.getHealthy();
         slowSyncMillis = reply.getSlowSyncMillis();
         hasCapacity = reply.getHasCapacity();
-        logFull = reply.getLogFull();
-        logReserveLow = reply.getLogReserveLow();
+        minLogPriorityLevel = reply.getMinLogPriority();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }
 

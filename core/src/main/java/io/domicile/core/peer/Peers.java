@@ -1,5 +1,6 @@
 package io.domicile.core.peer;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counters;
@@ -89,7 +90,7 @@ public final class Peers {
      * On a full disk they would use up the space of erasures, so they stop at half of it until the shutdown.
      */
     public void persistDuePositions(boolean isShuttingDown) {
-        if (isShuttingDown ? log.hasCapacity() : log.hasHeadroom()) {
+        if (isShuttingDown ? log.hasCapacity() : log.hasSpaceFor(LogPriority.PERIODIC)) {
             long nowMillis = clock.getNowMillis();
             for (int index = 0; index < peers.size(); index++) {
                 peers.get(index).getDiskRecord().persistPositionIfDue(nowMillis);

@@ -1,5 +1,6 @@
 package io.domicile.core.peer;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -164,7 +165,7 @@ public final class Witnesses {
     }
 
     private void runRound() {
-        if (log.hasHeadroom()) {
+        if (log.hasSpaceFor(LogPriority.PERIODIC)) {
             witnessedDisks.persistChanges();
         }
         answeredPositions.forEach((nodeId, position) -> {

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
@@ -345,7 +346,7 @@ final class WriteExecutor {
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             responses.markResidence(customer.getPlacement());
             // Without reports the balancer stops, so its maps leave the logs' reserve to revocations.
-            if (request.isForCatalog() && customer.admitsErasure()) {
+            if (request.isForCatalog() && customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
                 request.toMessage().getTransaction().getOperationsList().stream()
                         .filter(Catalog::isReportPut)
                         .forEach(put -> health.getRefusedReports().putReport(put.getKey(), put.getValue()));
@@ -364,7 +365,7 @@ final class WriteExecutor {
     private static boolean isAdmittedOnFullDisk(OwnedCustomer customer, RequestView request) {
         return request.hasTransaction()
                 ? request.isForCatalog()
-                        && !Catalog.accessesReport(request.toMessage().getTransaction()) && customer.admitsCatalogEdit()
+                        && !Catalog.accessesReport(request.toMessage().getTransaction()) && customer.admitsChange(LogPriority.CATALOG_EDIT)
                 : Requests.isErase(request.toMessage()) && customer.admitsErasure();
     }
 

@@ -1,5 +1,6 @@
 package io.domicile.core.runtime;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import org.slf4j.Logger;
@@ -63,12 +64,12 @@ public final class ShardHealth {
         return refusedReports;
     }
 
-    public boolean hasLogCapacity() {
-        return log.hasCapacity();
-    }
+    public boolean hasLogSpaceFor(LogPriority priority) {
+ return log.hasSpaceFor(priority);
+}
 
-    public boolean hasLogReserve() {
-        return log.hasReserve();
+public LogPriority getMinLogPriority() {
+ return log.getMinPriority();
     }
 
     /** Returns whether changes arrive faster than checkpoints save them. */

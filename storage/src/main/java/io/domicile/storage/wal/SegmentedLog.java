@@ -1,5 +1,6 @@
 package io.domicile.storage.wal;
 
+import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -338,22 +339,18 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
-    public boolean hasCapacity() {
-        return canAppend(settings.reserveBytes());
-    }
-
-    @Override
-    public boolean hasHeadroom() {
-        return canAppend(settings.reserveBytes() + settings.headroomBytes() / 2);
-    }
-
-    @Override
-    public boolean hasReserve() {
-        return canAppend(settings.reserveBytes() / 2);
-    }
-
-    private boolean canAppend(long byteCount) {
-        return !allocationFailed || getSpareBytes() > byteCount;
+    public LogPriority getMinPriority() {
+        if (!allocationFailed) {
+            return LogPriority.PERIODIC;
+        }
+        long headroomBytes = getSpareBytes() - settings.reserveBytes();
+        if (headroomBytes > settings.headroomBytes() * 3 / 4) {
+            return LogPriority.PERIODIC;
+        }
+        if (headroomBytes > 0) {
+            return headroomBytes > settings.headroomBytes() / 4 ? LogPriority.ERASURE : LogPriority.ADMITTED_CHANGE;
+        }
+        return -headroomBytes < settings.reserveBytes() / 2 ? LogPriority.CATALOG_EDIT : LogPriority.CONTROL;
     }
 
     @Override

@@ -111,7 +111,7 @@ class FullDiskErasureTest {
             if (response.getFailure().getOutOfSpace()) {
                 return;
             }
-            assertThat(response.hasMove()).isTrue();
+            assertThat(response).matches(Response::hasMove);
             wasAccepted.set(true);
 
             script.runForMillis(20_000);

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
@@ -158,18 +159,8 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public boolean hasCapacity() {
-        return delegate.hasCapacity();
-    }
-
-    @Override
-    public boolean hasHeadroom() {
-        return delegate.hasHeadroom();
-    }
-
-    @Override
-    public boolean hasReserve() {
-        return delegate.hasReserve();
+    public LogPriority getMinPriority() {
+ return delegate.getMinPriority();
     }
 
     @Override
