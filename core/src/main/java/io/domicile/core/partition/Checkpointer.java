@@ -235,7 +235,9 @@ public final class Checkpointer {
                                 intervalBytes,
                                 MIN_MARK_BYTES_PER_GROUP
                                         * (partitions.getGroups().size() + 1))
-                || !log.hasCapacity()) {
+                || !log.hasCapacity()
+                // The log notices a full disk only after the mark has taken its space.
+                || !store.hasCapacity()) {
             return false;
         }
         long unappliedBytes = countUnappliedBytes();

@@ -1,5 +1,7 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.Topology;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -89,6 +91,34 @@ class FullDiskErasureTest {
             wasAccepted |= tryEraseBesideUnsavedValue(2_000_000 + extraBytes);
         }
         assertThat(wasAccepted).isTrue();
+    }
+
+    /** The stores have had no checkpoint, and the idle logs have had time to fill. */
+    @Test
+    void erasureFinishesLongAfterDisksHaveFilled() {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            script.write(EU, "large", "v".repeat(200_000));
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(120_000);
+
+            assertThat(script.await(startErasure(script, script.neighbors.getFirst()))).matches(Response::hasMove);
+            script.runForMillis(20_000);
+
+            assertThat(script.sumCounters(EU, "moves_done")).isOne();
+        });
+    }
+
+    @Test
+    void revocationIsAcceptedAfterManyErasures() {
+        FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            eraseCustomersOnFullDisks(script);
+            MapEditor editor = new MapEditor(script.cluster, EU);
+
+            editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, new Topology.User("eu-3", "alice")));
+            script.runForMillis(10_000);
+
+            assertThat(editor.hasRequiredEdit()).isFalse();
+        });
     }
 
     /** Returns false if the erasure is refused for lack of space. Otherwise it must finish. */
