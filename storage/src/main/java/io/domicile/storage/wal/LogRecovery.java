@@ -36,7 +36,12 @@ final class LogRecovery {
     Result recoverLog() {
         List<Long> segmentOffsets = files.listSegments();
         Manifest manifest = loadManifest(segmentOffsets);
-        manifestFiles.initializeManifest(manifest);
+        if (manifest.getStartOffset() == manifest.endOffset() && !manifestFiles.tryAllocateCopies(manifest.starts().size())) {
+            // Without a manifest, no segment belongs to the log.
+            segmentOffsets.forEach(files::removeStaleSegment);
+            segmentOffsets = List.of();
+        }
+        manifestFiles.writeManifest(manifest);
 
         long firstSegmentOffset = settings.getSegmentStart(manifest.getStartOffset());
         for (long offset : segmentOffsets) {
@@ -47,14 +52,8 @@ final class LogRecovery {
         // This also syncs whatever a killed process wrote last.
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
             if (!files.allocateSegment(offset)) {
-                if (segmentOffsets.contains(offset)) {
-                    throw new UncheckedIOException(
-                            new IOException("No space is left to extend the short log segment at offset " + offset));
-                }
-                manifest = truncateAtMissingSegment(manifest, offset);
-                break;
-            }
-            if (!segmentOffsets.contains(offset)) {
+                manifest = repairSegmentWithoutSpace(manifest, offset);
+            } else if (!segmentOffsets.contains(offset)) {
                 // The manifest lists the recreated segment already, so commits use it without another directory sync.
                 files.syncDirectory();
             }
@@ -77,11 +76,26 @@ final class LogRecovery {
         return new Result(manifest, nextOffset, reader.getChainChecksum());
     }
 
-    /** Ends the log at {@code missingOffset}. A replay could not pass that offset anyway. */
-    private Manifest truncateAtMissingSegment(Manifest manifest, long missingOffset) {
-        Manifest truncated = manifest.withDamage(missingOffset).withEndOffset(missingOffset);
+    /**
+     * Replaces the missing or short segment at {@code gapOffset} with the last complete one, or else ends the log there. A
+     * replay could not pass the gap anyway.
+     */
+    private Manifest repairSegmentWithoutSpace(Manifest manifest, long gapOffset) {
+        List<Long> offsets = files.listSegments();
+        long endOffset = offsets.reversed().stream()
+                .filter(offset -> offset > gapOffset && offset == settings.getSegmentStart(offset) && files.hasFullSize(offset))
+                .findFirst()
+                .orElse(gapOffset);
+        if (endOffset == gapOffset && offsets.contains(gapOffset) && files.hasCurrentRecords(gapOffset)) {
+            throw new UncheckedIOException(
+                    new IOException("No space is left to extend the short log segment at offset " + gapOffset));
+        }
+        Manifest truncated = manifest.withDamage(endOffset).withEndOffset(endOffset);
         manifestFiles.writeManifest(truncated);
-        files.listSegments().stream().filter(offset -> offset > missingOffset).forEach(files::removeStaleSegment);
+        if (endOffset > gapOffset) {
+            files.replaceSegment(gapOffset, endOffset);
+        }
+        files.listSegments().stream().filter(offset -> offset >= endOffset).forEach(files::removeStaleSegment);
         return truncated;
     }
 

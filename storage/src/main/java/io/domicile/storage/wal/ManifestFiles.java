@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the manifest in two files that are overwritten one after the other. That needs no free space, and either file
- * is enough: the log acts on a manifest only after both hold it.
+ * is enough: the log acts on a manifest only after both hold it. While a full disk has no space for a lost file, the
+ * other is used alone. Its write lies within one sector, and a torn one would be reported as damage.
  *
  * <p>In every format version, a file starts with the magic number and the version, and ends with its checksum.
  */
@@ -50,6 +51,9 @@ final class ManifestFiles {
     private final LogSettings settings;
     private List<String> writeOrder = FILE_NAMES;
     private long revision;
+
+    /** The copies that are missing or short, because the disk is full. */
+    private List<String> missingNames = FILE_NAMES;
 
     ManifestFiles(Disk disk, LogSettings settings) {
         this.disk = disk;
@@ -90,21 +94,30 @@ final class ManifestFiles {
         return FILE_NAMES.contains(name) && sizeBytes <= MAX_FILE_BYTES && readCopy(name) != null;
     }
 
-    /** Creates the files that are missing or short, then writes {@code manifest}. */
-    void initializeManifest(Manifest manifest) {
-        for (String name : FILE_NAMES) {
-            if (!disk.allocateFile(
-                    name, FILE_BYTES + STREAM_BYTES * (manifest.starts().size() - 1L))) {
-                throw new UncheckedIOException(new IOException("No space is left for the log's file " + name));
+    /** Creates the copies that are missing or short, as far as the disk has space. Returns false if there is none. */
+    boolean tryAllocateCopies(int streamCount) {
+        List<String> stillMissingNames = new ArrayList<>();
+        for (String name : missingNames) {
+            if (!disk.allocateFile(name, FILE_BYTES + STREAM_BYTES * (streamCount - 1L))) {
+                stillMissingNames.add(name);
             }
         }
-        disk.syncDirectory();
-        writeManifest(manifest);
+        if (stillMissingNames.size() < missingNames.size()) {
+            disk.syncDirectory();
+            missingNames = stillMissingNames;
+        }
+        return missingNames.size() < FILE_NAMES.size();
     }
 
     void writeManifest(Manifest manifest) {
+        if (!tryAllocateCopies(manifest.starts().size())) {
+            throw new UncheckedIOException(new IOException("No space is left for the log's files " + FILE_NAMES));
+        }
         revision++;
         for (String name : writeOrder) {
+            if (missingNames.contains(name)) {
+                continue;
+            }
             try (DiskFile file = disk.openFile(name)) {
                 file.write(0, encodeManifest(manifest, (int) Math.min(file.getSizeBytes(), MAX_FILE_BYTES)));
                 file.sync();

@@ -80,6 +80,40 @@ final class SegmentFiles implements AutoCloseable {
         openFiles.put(getSegmentNumber(newOffset), disk.openDirectFile(getFileName(newOffset)));
     }
 
+    /** Erases the closed file at {@code spareOffset}, and opens it as the missing or short segment, with the blocks of that. */
+    void replaceSegment(long segmentOffset, long spareOffset) {
+        String name = getFileName(segmentOffset);
+        try (DiskFile spare = disk.openFile(getFileName(spareOffset));
+                DiskFile shortFile = disk.listFiles().contains(name) ? disk.openFile(name) : null) {
+            eraseFileRange(spare, 0, settings.segmentBytes());
+            if (shortFile != null) {
+                spare.write(0, readWholeBlocks(shortFile));
+                spare.sync();
+            }
+            disk.renameFile(getFileName(spareOffset), name);
+            disk.syncDirectory();
+            if (shortFile != null) {
+                zeroFileRange(shortFile, 0, Math.toIntExact(shortFile.getSizeBytes()));
+            }
+        }
+        openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(name));
+    }
+
+    /** Returns whether a closed, short segment starts with a block that was written at its offset. */
+    boolean hasCurrentRecords(long segmentOffset) {
+        try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
+            ByteBuffer blocks = readWholeBlocks(file);
+            Sectors.State state = blocks.hasRemaining() ? new Sectors(settings).classifySector(blocks, 0, segmentOffset) : Sectors.State.ZERO;
+            return state == Sectors.State.CURRENT || state == Sectors.State.LEGACY;
+        }
+    }
+
+    private ByteBuffer readWholeBlocks(DiskFile file) {
+        ByteBuffer blocks = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()) & -settings.blockBytes());
+        readBlocks(file, 0, blocks);
+        return blocks.clear();
+    }
+
     /** Deletes a segment that is durably zero. */
     void deleteSegment(long segmentOffset) {
         Objects.requireNonNull(openFiles.remove(getSegmentNumber(segmentOffset)))

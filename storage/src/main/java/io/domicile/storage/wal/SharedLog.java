@@ -63,7 +63,7 @@ public final class SharedLog implements AutoCloseable {
         if (!fileNames.isEmpty()) {
             throw new IllegalStateException("Cannot format a log in a directory that holds " + fileNames.getFirst());
         }
-        new ManifestFiles(disk, settings).initializeManifest(Manifest.createEmpty(streamCount, 0, false));
+        new ManifestFiles(disk, settings).writeManifest(Manifest.createEmpty(streamCount, 0, false));
     }
 
     /**

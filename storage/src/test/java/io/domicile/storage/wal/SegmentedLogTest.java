@@ -1,5 +1,7 @@
 package io.domicile.storage.wal;
 
+import java.nio.ByteBuffer;
+import io.domicile.storage.disk.DiskFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -328,13 +330,52 @@ class SegmentedLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An open writes both copies of the manifest", withExceptions = UncheckedIOException.class)
     void opensOnFullDiskWithOneManifestCopy() {
         List<ByteString> records = commitRecords(12);
         restoreWithoutFile(device.takeSnapshot(), "manifest-1");
         device.setCapacityBytes(0);
 
         assertThat(reopenLog()).isEqualTo(records);
+        assertThat(log.isDamaged()).isFalse();
+
+        device.setCapacityBytes(1 << 20);
+        truncateAll();
+        restoreWithoutFile(device.takeSnapshot(), "manifest-0");
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isFalse();
+    }
+
+    @Test
+    void opensOnFullDiskWithoutManifest() {
+        commitRecords(12);
+        restoreWithoutFile(device.takeSnapshot(), "manifest-0");
+        restoreWithoutFile(device.takeSnapshot(), "manifest-1");
+        device.setCapacityBytes(device.getUsedBytes());
+
+        assertThat(reopenLog()).isEmpty();
+        assertThat(log.isDamaged()).isTrue();
+    }
+
+    @Test
+    void opensOnFullDiskWithShortSegment() {
+        commitRecords(12);
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        for (String name : openDirectory().listFiles().stream().filter(SegmentFiles::isSegmentName).toList()) {
+            restoreWithHalfOfFile(snapshot, name);
+            List<ByteString> expected = new ArrayList<>(reopenLog());
+            restoreWithHalfOfFile(snapshot, name);
+            device.setCapacityBytes(0);
+
+            assertThat(reopenLog()).as(name).isEqualTo(expected);
+
+            expected.add(createRecord(100));
+            log.append(Slice.copyOf(expected.getLast()));
+            flushUntilIdle();
+            assertThat(reopenLog()).as(name).isEqualTo(expected);
+            assertThat(log.isDamaged()).as(name).isTrue();
+            truncateAll();
+            assertThat(expected).as(name).noneMatch(record -> device.containsBytes(record.toByteArray()));
+        }
     }
 
     @Test
@@ -560,6 +601,23 @@ class SegmentedLogTest {
         device.restoreSnapshot(snapshot);
         openDirectory().deleteFile(name);
         openDirectory().syncDirectory();
+    }
+
+    private void restoreWithHalfOfFile(SimulatedDisk.Snapshot snapshot, String name) {
+        device.restoreSnapshot(snapshot);
+        device.setCapacityBytes(1 << 20);
+        byte[] bytes = device.copyRawBytes("log/" + name);
+        try (DiskFile file = openDirectory().openFile(name)) {
+            file.writeZeros(0, bytes.length);
+            file.sync();
+        }
+        openDirectory().deleteFile(name);
+        openDirectory().allocateFile(name, bytes.length / 2);
+        openDirectory().syncDirectory();
+        try (DiskFile file = openDirectory().openFile(name)) {
+            file.write(0, ByteBuffer.wrap(bytes, 0, bytes.length / 2));
+            file.sync();
+        }
     }
 
     private void truncateAll() {

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.host.ShardSettings;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,13 +41,21 @@ class FullDiskCatalogTest {
             fillDisks(script, 0, 1);
             // The durable positions of other shards fill the logs, which no checkpoint truncates.
             script.runForMillis(120_000);
-            MapEditor editor = new MapEditor(script.cluster, EU);
-            Topology.User user = new Topology.User("eu-3", "alice");
 
-            editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, user));
-            script.runForMillis(10_000);
+            assertRevocationIsAccepted(script);
+        });
+    }
 
-            assertThat(editor.hasRequiredEdit()).isFalse();
+    /** The shard without the large value can finish its checkpoints, but they release nothing. */
+    @Test
+    void checkpointsOfOneShardDoNotFillSharedLog() {
+        Topology topology = new Topology("simulation", FaultScript.PARTITION_COUNT, 2, ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT).jurisdictions(), List.of());
+        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
+            script.call(EU, script.createCustomer(0));
+            fillDisks(script, 0, 1);
+            script.runForMillis(120_000);
+
+            assertRevocationIsAccepted(script);
         });
     }
 
@@ -67,6 +76,22 @@ class FullDiskCatalogTest {
     }
 
     @Test
+    void drainRestoresWritesWithTwoFullRegions() {
+        FaultScript.run(script -> {
+            fillDisks(script, 0, 1);
+            script.runForMillis(60_000);
+            SimulatedNode node = script.getNode(EU, 0);
+            addNode(script);
+
+            new MapEditor(script.cluster, EU)
+                    .addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+            script.waitUntil(() -> script.listGroups(node).isEmpty());
+
+            script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
     void addedNodeGetsReplicasWithTwoFullRegions() {
         FaultScript.run(script -> {
             fillDisks(script, 0, 1);
@@ -76,7 +101,18 @@ class FullDiskCatalogTest {
             Topology topology = script.cluster.maps.getTopology();
             int nodeId = topology.findNode(name).orElseThrow().id();
             assertThat(topology.listPartitions(nodeId)).isNotEmpty();
+            assertThat(script.getNode(EU, 2).findShard(0).getStatus().getReplicasList()).anyMatch(replica -> replica.getVoterNodeIdsList().contains(nodeId));
         });
+    }
+
+    private static void assertRevocationIsAccepted(FaultScript script) {
+        MapEditor editor = new MapEditor(script.cluster, EU);
+        Topology.User user = new Topology.User("eu-3", "alice");
+
+        editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, user));
+        script.runForMillis(10_000);
+
+        assertThat(editor.hasRequiredEdit()).isFalse();
     }
 
     private static String addNode(FaultScript script) {
