@@ -16,8 +16,21 @@ copy of the other customers' unsaved changes, so it still could not be truncated
 
 **Test.** `FullDiskErasureTest`. On real volumes, 3,206 erasures were accepted, and reads and a restart then succeeded.
 
-**Open.** Accepted erasures finish only when the checkpoint has space, because it has used up the store's spare segment.
-`erasureFinishesWhileCheckpointLacksSpace` shows that, and is expected to fail. Keeping the spare from a checkpoint that may not fit was not
-built: the size of unsaved changes is only an upper bound, so it would also stop checkpoints that do fit.
-
 **Cost.** A field in heartbeat replies. Beyond the bound, an erasure fails as `unavailable`, where it used to stop the group.
+
+## Accepted erasures did not finish
+
+**Cause.** A checkpoint used up the store's spare segment, and stalled the pipeline that purges share. A store without a checkpoint had no spare at all.
+
+**Fix.** A checkpoint estimates each customer's output before it takes the changes, and waits unless half a segment remains. Merges do the same, and the
+cleaner starts only on a segment that fits. The first change allocates the spare. An estimate for the whole checkpoint had been rejected, because it would
+stop many that fit.
+
+**Failed attempts.** With the store's fix alone, erasures finished, and their receipts used up the log's reserve. Receipts now stop at the reserve, and new
+erasures before it. Then a restart stalled two logs, until optional marks stopped while the store has no capacity.
+
+**Tests.** `FullDiskErasureTest.erasureFinishesWhileCheckpointLacksSpace` and `erasureFinishesLongAfterDisksHaveFilled`.
+
+**Cost.** A checkpoint needs 8 MiB more. Fewer erasures fit into a log, because they now write receipts too.
+
+**Limit.** The check reserves nothing. If another writer fills the disk during a step of more than 8 MiB, the pipeline can still stall.

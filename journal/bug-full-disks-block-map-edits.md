@@ -19,9 +19,26 @@ That is the first open case below. The records of the steady clock were a wrong 
 
 **Cost.** One more read after each failed report.
 
-**Still open**, each with a test in `FullDiskCatalogTest` that is expected to fail:
+## Idle logs filled, and then refused edits
 
-- Once two logs have only their reserve left, edits are refused, like erasures. While a checkpoint lacks space, even an idle log gets there,
-  because it stores the durable positions of peers and witnessed disks. The simulator's small logs took about 32 s; real ones were not measured.
-  Those records reveal a rolled-back disk, so they were kept. Edits would need a bounded share of the reserve.
-- The balancer needs reports, so an added node gets no replica until two regions have space.
+**Cause.** While a checkpoint lacked space, an idle log reached its reserve, because it stores the durable positions of peers and witnessed disks.
+The simulator's small logs took about 32 s. By reading the code, a second source showed: a shard that shares the log kept adding marks, whose
+truncations released nothing.
+
+**Fix.** Records have a `LogPriority`. Positions stop first, then erasures, and edits may use half of the reserve. On a full disk, only the shard
+with the oldest records truncates for space.
+
+**Tests.** `FullDiskCatalogTest.revocationIsAcceptedWhenLogsHaveOnlyTheirReserve` and `checkpointsOfOneShardDoNotFillSharedLog`, and
+`FullDiskErasureTest.revocationIsAcceptedAfterManyErasures`.
+
+**Cost.** A full node stops storing positions after a quarter of its log's headroom instead of all of it. If it then crashes, it recognizes a
+rollback of a peer only to a state before that point.
+
+## An added node got no replicas
+
+**Cause.** The balancer needs reports, which the catalog refused.
+
+**Fix.** The balancer runs on the catalog's leader, which now keeps refused reports in memory for it. It does so only while the logs have more than
+their reserve, so that replica moves cannot use up the space of revocations and votes.
+
+**Test.** `FullDiskCatalogTest.addedNodeGetsReplicasWithTwoFullRegions`. A whole drain did not finish in the simulator, whose logs have 8 KiB beyond the reserve.

@@ -15,6 +15,5 @@ the freed blocks, and a drain needs many maps.
 
 **Cost.** Two files, each of twice the topology's size plus 512 bytes per partition and jurisdiction. The format is unchanged.
 
-**Still open.** The node now adopts the maps and closes its replicas, but the drain ends only once it has some free space.
-The probable cause is that of [erasures](bug-erasures-on-full-disks.md): the purge waits for a checkpoint that lacks space.
-`FullDiskCatalogTest.drainedNodeWithoutFreeSpaceIsReleased` is expected to fail.
+**A second cause.** The node then closed its replicas, but the drain ended only with free space, because its purge waited behind a stalled
+checkpoint, like those of [erasures](bug-erasures-on-full-disks.md). `FullDiskCatalogTest.drainedNodeWithoutFreeSpaceIsReleased` tests that.

@@ -11,10 +11,10 @@ The first response let the simulated supervisor restart such a node, which fixed
 single copy were rejected, because one torn write would lose the store. For the same reason the open cannot record that a copied disk must repeat its purges,
 so every open that finds only one valid copy repeats them. The log, which is marked as damaged, ends at the missing segment. A replay never passed it.
 
-**Open.** The log still needs space for a missing copy of its manifest, and for the rest of a short segment. Its open may have to record damage, which
-is unsafe in a single copy, and dropping a short segment would lose the records in it.
+The log also opens with one copy of its manifest, and adds the other at the first write with space. A single copy first seemed unsafe. But this manifest lies within
+one sector, whose atomic write the log already assumes, and a torn one is reported as damage. A missing or short segment is replaced by the last
+spare one, which takes over its blocks, so the log keeps space for the start's records. A short last segment with records still stops the open: such a log has no room for a start.
 
-**Tests.** `SegmentStoreSpaceTest.opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater` and `SegmentedLogTest.opensOnFullDiskWithMissingSegment`.
-`SegmentedLogTest.opensOnFullDiskWithOneManifestCopy` is expected to fail.
+**Tests.** `SegmentStoreSpaceTest.opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater`, and the `opensOnFullDisk` tests of `SegmentedLogTest`.
 
 **Cost.** After a torn or corrupt copy of the store's manifest, the first purge repeats all earlier erasures.

@@ -116,7 +116,10 @@ public final class Catalog {
 
     public CompletableFuture<List<NodeReport>> readReports() {
         return readPages(REPORT_PREFIX, ByteString.EMPTY, new ArrayList<>())
-                .thenApply(records -> records.stream().map(StoredRecord::getValue).map(Catalog::parseReport).toList());
+                .thenApply(records -> records.stream()
+                        .map(StoredRecord::getValue)
+                        .map(Catalog::parseReport)
+                        .toList());
     }
 
     public CompletableFuture<List<ByteString>> readHistory() {

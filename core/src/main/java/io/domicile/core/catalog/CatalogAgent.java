@@ -1,8 +1,5 @@
 package io.domicile.core.catalog;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
@@ -11,12 +8,15 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.NodeReport;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,12 +80,14 @@ public final class CatalogAgent {
                 .handle((revision, failure) -> failure == null
                         ? finishRound(revision, statuses, false)
                         // Full disks refuse reports, but not edits of the map.
-                        : catalog.readRevision().thenCompose(read -> finishRound(read, statuses, true))
+                        : catalog.readRevision()
+                                .thenCompose(read -> finishRound(read, statuses, true))
                                 .thenCompose(_ -> CompletableFuture.<Void>failedFuture(failure)))
                 .thenCompose(round -> round);
     }
 
-    private CompletableFuture<Void> finishRound(Catalog.Revision revision, List<ShardStatus> statuses, boolean hasReportFailed) {
+    private CompletableFuture<Void> finishRound(
+            Catalog.Revision revision, List<ShardStatus> statuses, boolean hasReportFailed) {
         return updateLocalMap(revision).thenCompose(_ -> {
             if (!mapConfirmed && !hasReportFailed) {
                 mapConfirmed = true;
@@ -100,7 +102,8 @@ public final class CatalogAgent {
                 return CompletableFuture.completedFuture(null);
             }
             int incarnation = statuses.getFirst().getRecovery().getIncarnation();
-            return catalog.readReports().thenCompose(stored -> runBalancer(revision, addRefusedReports(stored), incarnation));
+            return catalog.readReports()
+                    .thenCompose(stored -> runBalancer(revision, addRefusedReports(stored), incarnation));
         });
     }
 
@@ -124,8 +127,9 @@ public final class CatalogAgent {
 
     private List<NodeReport> addRefusedReports(List<NodeReport> storedReports) {
         return Stream.concat(
-                storedReports.stream().filter(report -> !refusedReports.containsKey(report.getNodeId())),
-                refusedReports.values().stream()).toList();
+                        storedReports.stream().filter(report -> !refusedReports.containsKey(report.getNodeId())),
+                        refusedReports.values().stream())
+                .toList();
     }
 
     private NodeReport createReport(List<ShardStatus> statuses) {

@@ -1,6 +1,5 @@
 package io.domicile.core.move;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
@@ -11,6 +10,7 @@ import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.storage.LogPriority;
 import java.util.ArrayList;
 import java.util.List;
 

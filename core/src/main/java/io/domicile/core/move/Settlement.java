@@ -1,6 +1,5 @@
 package io.domicile.core.move;
 
-import io.domicile.storage.LogPriority;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
@@ -33,6 +32,7 @@ import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.ReceiptHolder;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
+import io.domicile.storage.LogPriority;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +139,8 @@ final class Settlement {
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
                 && awaitedWitnesses.isEmpty()
-                && knowsAllHolders(customer) && customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
+                && knowsAllHolders(customer)
+                && customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
             if (tryFinish(customer, move)) {
                 return MoveDriver.PROPOSED;
             }

@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.runtime.Counter;
@@ -11,6 +10,7 @@ import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.schedule.BackgroundWork;
@@ -274,7 +274,9 @@ public final class Checkpointer {
     private boolean isCheckpointDue(boolean truncates) {
         long threshold = computeCheckpointBytes();
         // While another shard's checkpoint lacks space, repeated marks would use up the reserve of the shared log.
-        boolean needsTruncation = !truncationWaiters.isEmpty() || ((!log.hasSpaceFor(LogPriority.PERIODIC) || log.getSizeBytes() >= threshold) && !log.isPinnedByOtherShard());
+        boolean needsTruncation = !truncationWaiters.isEmpty()
+                || ((!log.hasSpaceFor(LogPriority.PERIODIC) || log.getSizeBytes() >= threshold)
+                        && !log.isPinnedByOtherShard());
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         boolean hasOldMark = truncates && !marks.isEmpty() && log.getSizeBytes() >= threshold;
         return store.getDirtyBytes() >= threshold

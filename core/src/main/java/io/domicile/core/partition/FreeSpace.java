@@ -1,18 +1,18 @@
 package io.domicile.core.partition;
 
-import io.domicile.storage.LogPriority;
-import io.domicile.core.raft.LogEntry;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.ChangeView;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.DiskCapacity;
+import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology.Replica;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.storage.LogPriority;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -92,7 +92,7 @@ final class FreeSpace implements DiskCapacity {
     public boolean hasLogCapacityFor(LogEntry entry) {
         ChangeView change = PartitionEntry.from(entry).getChange();
         boolean isForCatalog = Digest.isCatalog(change.getDigestHigh(), change.getDigestLow());
-return health.hasLogSpaceFor(isForCatalog ? LogPriority.CATALOG_EDIT : LogPriority.ADMITTED_CHANGE);
+        return health.hasLogSpaceFor(isForCatalog ? LogPriority.CATALOG_EDIT : LogPriority.ADMITTED_CHANGE);
     }
 
     private boolean isNeededForCommit(Membership membership, Replica leader, Predicate<Peer> hasSpace) {

@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.raft.Leader;
@@ -15,6 +14,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.LogPriority;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -239,8 +239,8 @@ public final class OwnedCustomer {
     }
 
     /** Returns whether this shard and a quorum of the owning group have log space for a change of {@code priority}. */
-public boolean admitsChange(LogPriority priority) {
-return partition.getFreeSpace().admitsChange(group.getMembership(), priority);
+    public boolean admitsChange(LogPriority priority) {
+        return partition.getFreeSpace().admitsChange(group.getMembership(), priority);
     }
 
     public boolean admitsErasure() {

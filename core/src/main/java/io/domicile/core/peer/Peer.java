@@ -1,6 +1,5 @@
 package io.domicile.core.peer;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
@@ -17,6 +16,7 @@ import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrame;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import java.util.HashSet;
 import java.util.List;
@@ -152,7 +152,7 @@ public final class Peer {
     }
 
     public boolean hasLogSpaceFor(LogPriority priority) {
- return priority.level >= minLogPriorityLevel;
+        return priority.level >= minLogPriorityLevel;
     }
 
     /** Notes that the disk of this session has already received data for {@code replica}. */

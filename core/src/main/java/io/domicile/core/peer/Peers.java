@@ -1,6 +1,5 @@
 package io.domicile.core.peer;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counters;
@@ -8,6 +7,7 @@ import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -1,6 +1,5 @@
 package io.domicile.core.peer;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -8,6 +7,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.DiskReport;
 import io.domicile.protocol.wire.DiskReportReply;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import java.util.LinkedHashMap;
 import java.util.List;

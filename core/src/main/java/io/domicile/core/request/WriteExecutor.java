@@ -1,6 +1,5 @@
 package io.domicile.core.request;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
@@ -23,6 +22,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -339,9 +339,7 @@ final class WriteExecutor {
 
     /** Returns why the write cannot be accepted now, or null. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
-        if (!customer.admitsContents()
-                && !isAdmittedOnFullDisk(customer, request)
-                && !isReplay(customer, request)) {
+        if (!customer.admitsContents() && !isAdmittedOnFullDisk(customer, request) && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             responses.markResidence(customer.getPlacement());
@@ -365,7 +363,8 @@ final class WriteExecutor {
     private static boolean isAdmittedOnFullDisk(OwnedCustomer customer, RequestView request) {
         return request.hasTransaction()
                 ? request.isForCatalog()
-                        && !Catalog.accessesReport(request.toMessage().getTransaction()) && customer.admitsChange(LogPriority.CATALOG_EDIT)
+                        && !Catalog.accessesReport(request.toMessage().getTransaction())
+                        && customer.admitsChange(LogPriority.CATALOG_EDIT)
                 : Requests.isErase(request.toMessage()) && customer.admitsErasure();
     }
 

@@ -65,11 +65,11 @@ public final class ShardHealth {
     }
 
     public boolean hasLogSpaceFor(LogPriority priority) {
- return log.hasSpaceFor(priority);
-}
+        return log.hasSpaceFor(priority);
+    }
 
-public LogPriority getMinLogPriority() {
- return log.getMinPriority();
+    public LogPriority getMinLogPriority() {
+        return log.getMinPriority();
     }
 
     /** Returns whether changes arrive faster than checkpoints save them. */

@@ -36,7 +36,8 @@ final class LogRecovery {
     Result recoverLog() {
         List<Long> segmentOffsets = files.listSegments();
         Manifest manifest = loadManifest(segmentOffsets);
-        if (manifest.getStartOffset() == manifest.endOffset() && !manifestFiles.tryAllocateCopies(manifest.starts().size())) {
+        if (manifest.getStartOffset() == manifest.endOffset()
+                && !manifestFiles.tryAllocateCopies(manifest.starts().size())) {
             // Without a manifest, no segment belongs to the log.
             segmentOffsets.forEach(files::removeStaleSegment);
             segmentOffsets = List.of();
@@ -83,7 +84,8 @@ final class LogRecovery {
     private Manifest repairSegmentWithoutSpace(Manifest manifest, long gapOffset) {
         List<Long> offsets = files.listSegments();
         long endOffset = offsets.reversed().stream()
-                .filter(offset -> offset > gapOffset && offset == settings.getSegmentStart(offset) && files.hasFullSize(offset))
+                .filter(offset ->
+                        offset > gapOffset && offset == settings.getSegmentStart(offset) && files.hasFullSize(offset))
                 .findFirst()
                 .orElse(gapOffset);
         if (endOffset == gapOffset && offsets.contains(gapOffset) && files.hasCurrentRecords(gapOffset)) {

@@ -103,7 +103,9 @@ final class SegmentFiles implements AutoCloseable {
     boolean hasCurrentRecords(long segmentOffset) {
         try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
             ByteBuffer blocks = readWholeBlocks(file);
-            Sectors.State state = blocks.hasRemaining() ? new Sectors(settings).classifySector(blocks, 0, segmentOffset) : Sectors.State.ZERO;
+            Sectors.State state = blocks.hasRemaining()
+                    ? new Sectors(settings).classifySector(blocks, 0, segmentOffset)
+                    : Sectors.State.ZERO;
             return state == Sectors.State.CURRENT || state == Sectors.State.LEGACY;
         }
     }

@@ -1,10 +1,10 @@
 package io.domicile.storage.wal;
 
-import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.BackgroundWork;

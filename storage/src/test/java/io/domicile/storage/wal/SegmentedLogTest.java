@@ -1,7 +1,5 @@
 package io.domicile.storage.wal;
 
-import java.nio.ByteBuffer;
-import io.domicile.storage.disk.DiskFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentedLogTest {
     private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 1024, 1024, 4096);
@@ -360,7 +357,9 @@ class SegmentedLogTest {
     void opensOnFullDiskWithShortSegment() {
         commitRecords(12);
         SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
-        for (String name : openDirectory().listFiles().stream().filter(SegmentFiles::isSegmentName).toList()) {
+        for (String name : openDirectory().listFiles().stream()
+                .filter(SegmentFiles::isSegmentName)
+                .toList()) {
             restoreWithHalfOfFile(snapshot, name);
             List<ByteString> expected = new ArrayList<>(reopenLog());
             restoreWithHalfOfFile(snapshot, name);

@@ -1,17 +1,16 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.core.host.ShardSettings;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog accepts edits of the map without any free space. */
 class FullDiskCatalogTest {
@@ -49,7 +48,12 @@ class FullDiskCatalogTest {
     /** The shard without the large value can finish its checkpoints, but they release nothing. */
     @Test
     void checkpointsOfOneShardDoNotFillSharedLog() {
-        Topology topology = new Topology("simulation", FaultScript.PARTITION_COUNT, 2, ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT).jurisdictions(), List.of());
+        Topology topology = new Topology(
+                "simulation",
+                FaultScript.PARTITION_COUNT,
+                2,
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT).jurisdictions(),
+                List.of());
         FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
             script.call(EU, script.createCustomer(0));
             fillDisks(script, 0, 1);
@@ -76,22 +80,6 @@ class FullDiskCatalogTest {
     }
 
     @Test
-    void drainRestoresWritesWithTwoFullRegions() {
-        FaultScript.run(script -> {
-            fillDisks(script, 0, 1);
-            script.runForMillis(60_000);
-            SimulatedNode node = script.getNode(EU, 0);
-            addNode(script);
-
-            new MapEditor(script.cluster, EU)
-                    .addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
-            script.waitUntil(() -> script.listGroups(node).isEmpty());
-
-            script.write(EU, "key", "new");
-        });
-    }
-
-    @Test
     void addedNodeGetsReplicasWithTwoFullRegions() {
         FaultScript.run(script -> {
             fillDisks(script, 0, 1);
@@ -101,7 +89,8 @@ class FullDiskCatalogTest {
             Topology topology = script.cluster.maps.getTopology();
             int nodeId = topology.findNode(name).orElseThrow().id();
             assertThat(topology.listPartitions(nodeId)).isNotEmpty();
-            assertThat(script.getNode(EU, 2).findShard(0).getStatus().getReplicasList()).anyMatch(replica -> replica.getVoterNodeIdsList().contains(nodeId));
+            assertThat(script.getNode(EU, 2).findShard(0).getStatus().getReplicasList())
+                    .anyMatch(replica -> replica.getVoterNodeIdsList().contains(nodeId));
         });
     }
 

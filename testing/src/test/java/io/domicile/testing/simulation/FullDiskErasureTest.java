@@ -1,11 +1,11 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.core.catalog.MapEdits;
-import io.domicile.protocol.Topology;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Response;
@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
@@ -101,7 +100,8 @@ class FullDiskErasureTest {
             script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
             script.runForMillis(120_000);
 
-            assertThat(script.await(startErasure(script, script.neighbors.getFirst()))).matches(Response::hasMove);
+            assertThat(script.await(startErasure(script, script.neighbors.getFirst())))
+                    .matches(Response::hasMove);
             script.runForMillis(20_000);
 
             assertThat(script.sumCounters(EU, "moves_done")).isOne();
@@ -114,7 +114,10 @@ class FullDiskErasureTest {
             eraseCustomersOnFullDisks(script);
             MapEditor editor = new MapEditor(script.cluster, EU);
 
-            editor.addEdit("revoke", false, (topology, _) -> MapEdits.revokeUser(topology, new Topology.User("eu-3", "alice")));
+            editor.addEdit(
+                    "revoke",
+                    false,
+                    (topology, _) -> MapEdits.revokeUser(topology, new Topology.User("eu-3", "alice")));
             script.runForMillis(10_000);
 
             assertThat(editor.hasRequiredEdit()).isFalse();

@@ -1,12 +1,12 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.storage.LogPriority;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.StoreCommit;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -160,7 +160,7 @@ final class ObservedLog implements WriteAheadLog {
 
     @Override
     public LogPriority getMinPriority() {
- return delegate.getMinPriority();
+        return delegate.getMinPriority();
     }
 
     @Override

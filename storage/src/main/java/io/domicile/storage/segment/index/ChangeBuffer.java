@@ -236,12 +236,15 @@ public final class ChangeBuffer {
 
     /** Returns the approximate size of the customer's pending records. */
     public static long estimatePendingBytes(Customer customer) {
-        return customer.getUnsortedBytes() + (customer.pending == null ? 0 : customer.pending.memtable.getEncodedBytes());
+        return customer.getUnsortedBytes()
+                + (customer.pending == null ? 0 : customer.pending.memtable.getEncodedBytes());
     }
 
     /** Returns the approximate size of the descriptor that a checkpoint writes for the customer. */
     public static long estimateDescriptorBytes(Customer customer) {
-        return CHANGES_OVERHEAD_BYTES + (long) Long.BYTES * customer.extents.length + (customer.pending == null ? 0 : customer.pending.placementBytes);
+        return CHANGES_OVERHEAD_BYTES
+                + (long) Long.BYTES * customer.extents.length
+                + (customer.pending == null ? 0 : customer.pending.placementBytes);
     }
 
     public Mark createMark() {

@@ -1,11 +1,11 @@
 package io.domicile.storage.segment.job;
 
-import java.util.Objects;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
@@ -87,7 +87,8 @@ public final class CheckpointJob implements Job {
         if (request == null) {
             return null;
         }
-        List<Changes> batch = flusher.freezeChanges(request.eraser == null ? limitToFreeSpace(request.customers) : request.customers, stepBytes);
+        List<Changes> batch = flusher.freezeChanges(
+                request.eraser == null ? limitToFreeSpace(request.customers) : request.customers, stepBytes);
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
             batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());

@@ -1,9 +1,9 @@
 package io.domicile.storage.segment.job;
 
-import java.util.function.Predicate;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -94,7 +94,8 @@ public final class Flusher {
             return 0;
         }
         if (!isCleared && recordBytes > 0) {
-            long mergedBytes = Math.min(recordBytes + Runs.sumBytes(customer.extents), computeMaxInputBytes(recordBytes));
+            long mergedBytes =
+                    Math.min(recordBytes + Runs.sumBytes(customer.extents), computeMaxInputBytes(recordBytes));
             recordBytes = Math.max(recordBytes, mergedBytes);
         }
         return recordBytes + ChangeBuffer.estimateDescriptorBytes(customer);
@@ -154,8 +155,7 @@ public final class Flusher {
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
     private long computeMaxInputBytes(long changedBytes) {
         SegmentStoreSettings settings = storage.settings();
-        return settings.extentBytes()
-                + 2 * Math.min(changedBytes, (long) MAX_ABSORBED_STEPS * settings.stepBytes());
+        return settings.extentBytes() + 2 * Math.min(changedBytes, (long) MAX_ABSORBED_STEPS * settings.stepBytes());
     }
 
     private Runnable writeCustomer(Changes changes, ExtentReader reader) {

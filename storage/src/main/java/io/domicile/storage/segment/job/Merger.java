@@ -122,7 +122,9 @@ public final class Merger implements Job {
             current = planMerge(candidates.removeFirst());
         }
         Merge merge = current;
-        return merge == null || !storage.canAppendBesidePurges(stepBytes) ? null : () -> continueMerge(merge, stepBytes);
+        return merge == null || !storage.canAppendBesidePurges(stepBytes)
+                ? null
+                : () -> continueMerge(merge, stepBytes);
     }
 
     private int selectFirstExtent(Customer customer) {

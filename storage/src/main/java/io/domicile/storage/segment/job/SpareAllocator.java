@@ -1,7 +1,7 @@
 package io.domicile.storage.segment.job;
 
-import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.index.ChangeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a spare file in a store that has data, so that erasure and cleaning continue when others fill the disk. */
@@ -24,7 +24,9 @@ public final class SpareAllocator implements Job {
     @Override
     public @Nullable Step planStep(int stepBytes) {
         boolean isEmpty = storage.log().getHeadId() == 0 && buffer.getUnwrittenBytes() == 0;
-        if (isEmpty || storage.files().getSpareCount() > 0 || storage.log().getHeadId() == attemptedHeadId
+        if (isEmpty
+                || storage.files().getSpareCount() > 0
+                || storage.log().getHeadId() == attemptedHeadId
                 || !storage.space().checkSegmentSpace(storage.settings().segmentBytes())) {
             return null;
         }
