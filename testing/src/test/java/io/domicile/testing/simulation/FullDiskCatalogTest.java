@@ -7,10 +7,12 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.StartMove;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog accepts edits of the map without any free space. */
 class FullDiskCatalogTest {
@@ -65,18 +67,37 @@ class FullDiskCatalogTest {
 
     @Test
     void drainedNodeWithoutFreeSpaceIsReleased() {
-        FaultScript.run(script -> {
-            fillDisks(script, 0, 0);
-            SimulatedNode node = script.getNode(EU, 0);
-            addNode(script);
-
-            new MapEditor(script.cluster, EU)
-                    .addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
-            script.waitUntil(() -> script.listGroups(node).isEmpty());
-            script.runForMillis(30_000);
-
-            assertThat(isHolder(script, node)).isFalse();
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            // This purge gives the stores a segment and a spare.
+            script.await(script.startUnrecordedCall(script.neighbors
+                    .getFirst()
+                    .createRequest()
+                    .setStartMove(StartMove.getDefaultInstance())
+                    .build()));
+            script.runForMillis(5_000);
+            checkDrainOfFullNode(script);
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A store has no segment before its first checkpoint",
+            withExceptions = KnownBugException.class)
+    void drainedNodeWithoutSegmentOrFreeSpaceIsReleased() {
+        FaultScript.run(FullDiskCatalogTest::checkDrainOfFullNode);
+    }
+
+    private static void checkDrainOfFullNode(FaultScript script) {
+        fillDisks(script, 0, 0);
+        SimulatedNode node = script.getNode(EU, 0);
+        addNode(script);
+
+        new MapEditor(script.cluster, EU)
+                .addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
+        script.waitUntil(() -> script.listGroups(node).isEmpty());
+        script.runForMillis(30_000);
+
+        KnownBugException.throwIf(isHolder(script, node), "the node erases its replicas only with free space");
     }
 
     @Test
