@@ -43,6 +43,7 @@ final class RequestHead {
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
     private final boolean acceptsFormerNames;
+    private final boolean serializesFiles;
 
     private RequestHead(Endpoint endpoint, PathTemplate.Match path, QueryStringDecoder target, HttpHeaders headers) {
         RequestHeaders.checkOrigin(endpoint, headers);
@@ -55,6 +56,10 @@ final class RequestHead {
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
         this.acceptsFormerNames = headers.contains(AdminRequest.FORMER_NAMES_HEADER);
+        this.serializesFiles = endpoint == Endpoint.PUT_RECORD && ClientDefects.serializesFiles(headers);
+        if (!endpoint.isRead() && endpoint != Endpoint.ABORT_MOVE) {
+            ClientDefects.checkIdempotencyKey(headers);
+        }
     }
 
     /** Parses {@code request}, or throws a {@link RouteException} if no endpoint matches. */
@@ -114,8 +119,11 @@ final class RequestHead {
         return preconditions;
     }
 
-    /** Throws {@code invalid_argument} if {@code body} holds input that the endpoint does not read. */
+    /** Throws {@code invalid_argument} if {@code body} holds input that the endpoint does not read, or a serialized file. */
     void checkBody(byte[] body) {
+        if (serializesFiles) {
+            ClientDefects.refuseSerializedFile(body);
+        }
         if (body.length > 0
                 && !endpoint.hasBody()
                 && !EMPTY_BODY.matcher(new String(body, ISO_8859_1)).matches()) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -47,6 +48,10 @@ class HttpConnectionTest {
 
     @BeforeEach
     void openConnection() {
+        addConnection(channel);
+    }
+
+    private void addConnection(EmbeddedChannel channel) {
         channel.freezeTime();
         RequestExecutor executor = (caller, head, body) -> {
             readLimits.add(head.getOptions().maxReadBytes());
@@ -327,6 +332,62 @@ class HttpConnectionTest {
                 .contains("Content-Type: application/problem+json")
                 .endsWith("{\"code\":\"%s\",\"detail\":\"cause\",\"retryable\":%s}"
                         .formatted(code.getCodeName(), retryable));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"/a/b.pdf\"", "\"C:\\\\b.pdf\"", "\"\\\\\\\\host\\\\b.pdf\""})
+    void refusesAFilePathOnlyFromTheGeneratedClient(String body) {
+        assertThat(sendValue("Java-http-client/25", body))
+                .startsWith("HTTP/1.1 400")
+                .contains("file's path");
+        assertThat(calls).isEmpty();
+
+        sendValue("curl/8", body);
+        completeLastCall();
+        sendValue("Java-http-client/25", "\"text\"");
+        completeLastCall();
+        sendText(PUT + "User-Agent: Java-http-client/25\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+        assertThat(calls).extracting(Call::body).containsExactly(body, "\"text\"", body);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Java-http-client/25", "Apache-HttpClient/5.2", "OpenAPI-Generator/1/java"})
+    void refusesAnIdempotencyKeyWithAReplacedCharacter(String userAgent) {
+        assertThat(sendKey(userAgent, "pay-?")).startsWith("HTTP/1.1 400").contains("non-ASCII");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void acceptsALiteralQuestionMarkInAnIdempotencyKey() {
+        sendKey("curl/8", "pay-?");
+        completeLastCall();
+        sendKey("Java-http-client/25", "\"pay-?\"");
+        assertThat(calls).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("requests of at most MAX_SMALL_BYTES have no limit per user")
+    void limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers() {
+        List<EmbeddedChannel> channels = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            channels.add(new EmbeddedChannel());
+            addConnection(channels.getLast());
+            channels.getLast().writeInbound(Unpooled.copiedBuffer(GET, ISO_8859_1));
+        }
+        int runningCount = calls.size();
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+
+        assertThat(runningCount).isLessThan(channels.size());
+    }
+
+    private String sendValue(String userAgent, String body) {
+        return sendText(PUT + "User-Agent: " + userAgent + "\r\nAccept: application/json, application/problem+json\r\n"
+                + "Content-Type: application/octet-stream\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+    }
+
+    private String sendKey(String userAgent, String key) {
+        return sendText(
+                PUT + "User-Agent: " + userAgent + "\r\nIdempotency-Key: " + key + "\r\nContent-Length: 0\r\n\r\n");
     }
 
     private String completeLastCall() {
