@@ -43,7 +43,7 @@ class HttpConnectionTest {
     private final List<Integer> readLimits = new ArrayList<>();
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, () -> 0);
     private final PortLimits limits = new PortLimits(
-            new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 1), budget, new TransferQueue());
+            new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 301), budget, new TransferQueue());
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     @BeforeEach
