@@ -14,8 +14,10 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered destination has lost an arrival. An earlier home is then restored from a copy that has the records. */
 class LostArrivalRecoveryTest {
@@ -207,6 +209,30 @@ class LostArrivalRecoveryTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "No surviving disk records the move", withExceptions = KnownBugException.class)
+    void erasureWaitsForLostDiskOfDestinationOfForgottenMove() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            Device lostDevice = script.getNode(US, 2).getDevice();
+            Runnable endSourceLoss = restoreSnapshots(script, EU, sourceSnapshots, true);
+            Runnable endDestinationLoss = restoreAllButOneDisk(script, US, destinationSnapshots);
+            script.cluster.getRecoveryOperator(US).start();
+            script.recoverJurisdiction(EU, endSourceLoss);
+            endDestinationLoss.run();
+
+            int attempt = RegionRecoveryTest.startErasure(script, EU);
+            script.runForMillis(20_000);
+
+            assertThat(lostDevice.containsMarker(script.customer)).isTrue();
+            KnownBugException.throwIf(
+                    script.getMove(EU, attempt).getState() == MoveState.MOVE_STATE_DONE,
+                    "the erasure is done, although a disk of us has the records and is not retired");
+        });
+    }
+
     /** Requires that an erasure in {@code jurisdiction} is done after {@code unblockErasure} has run, and not before. */
     private static void checkErasureWaitsFor(FaultScript script, int jurisdiction, Runnable unblockErasure) {
         int attempt = RegionRecoveryTest.startErasure(script, jurisdiction);
@@ -221,13 +247,23 @@ class LostArrivalRecoveryTest {
     private static Device moveAndLoseArrivalWithDisk(FaultScript script) {
         List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, US);
         script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-        SimulatedNode replaced = script.getNode(US, 2);
-        Device lostDevice = replaced.getDevice();
+        Device lostDevice = script.getNode(US, 2).getDevice();
+        script.recoverJurisdiction(US, restoreAllButOneDisk(script, US, snapshots));
         assertThat(lostDevice.containsMarker(script.customer)).isTrue();
-        Runnable endLoss = restoreSnapshots(script, US, snapshots, true);
-        replaceDisk(replaced);
-        script.recoverJurisdiction(US, endLoss);
         return lostDevice;
+    }
+
+    /** Restores the first two regions. The third gets an empty disk, and its former one keeps its contents. */
+    private static Runnable restoreAllButOneDisk(
+            FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {
+        SimulatedNode replaced = script.getNode(jurisdiction, 2);
+        List<SimulatedDisk.Snapshot> contents = new ArrayList<>(snapshots);
+        contents.set(
+                script.cluster.listNodes(jurisdiction).indexOf(replaced),
+                replaced.getDevice().disk.takeSnapshot());
+        Runnable endLoss = restoreSnapshots(script, jurisdiction, contents, true);
+        replaceDisk(replaced);
+        return endLoss;
     }
 
     private static void replaceDisk(SimulatedNode node) {
