@@ -1,12 +1,17 @@
-# One HTTP user's reads below 256 KiB delay other users
+# One HTTP user's reads below 256 KiB delayed other users
 
 **Found by** a model that tested the HTTP API and generated clients.
 
 **Symptom.** While one user read 250,000 bytes on 300 connections, another's writes had a median latency of 1.1 s.
 
-**Cause.** `FairExecutor` limits only requests above `MAX_SMALL_BYTES` per user.
+**Cause.** `FairExecutor` limited only requests above `MAX_SMALL_BYTES` per user.
 
-**Open.** No fix has been tried. A limit on the request count alone would let requests for one unavailable shard block the
-user's other requests, so the limit should count bytes.
+**Fix.** A smaller request is charged its body and the size of its connection's previous result. Those above 16 KiB share 2 MiB per user
+in `TransferQueue`. A limit on the request count would let requests for one unavailable shard block the user's small requests.
+With the same load on three CPUs, the median is 46 ms (one run).
 
-**Test.** `HttpConnectionTest.limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers`, expected to fail.
+**Cost.** One user runs at most 9 requests of 250,000 bytes, or 128 of 16 KiB, at a time on a node. Others wait, and get 429 after 3 s,
+also if the running ones wait for an unavailable shard. A connection's first read is not charged.
+
+**Test.** `HttpConnectionTest.limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers`, and the two tests after it. Its first version
+expected a limit on reads of unknown size, which the fix avoids on purpose.

@@ -1,11 +1,16 @@
 # `status` showed a healthy jurisdiction as down
 
-**Found by** a model that followed the runbook. **Open; no fix has been tried.**
+**Found by** a model that followed the runbook.
 
 **Symptom.** After `cert revoke` of the first region's admin certificate, `status` exited with 0 and `serving: false`. Only a warning named the revocation.
 
-**Cause.** `StatusCommand.fetchStatus` turns every refusal into a status without reports. `JurisdictionReports.fetch` may do the same.
+**Cause.** `StatusCommand.fetchStatus` turned every refusal into a status without reports.
 
-**Proposed fix.** Print the other jurisdictions, and exit with the refusal.
+**Fix.** The command prints the other jurisdictions, and exits with the refusal.
 
-**Test.** `RevokedStatusIT`, expected to fail.
+**Elsewhere.** `disk list` and `move list` warned that the jurisdiction was not serving, and `node list` named no cause. All three now
+say why no connection was accepted. `node list` still shows such nodes as `unreachable`, because the Java client reports a refused handshake as `unavailable`.
+
+**Cost.** `status` exits with 1 in this case.
+
+**Test.** `RevokedStatusIT`.

@@ -36,20 +36,24 @@ record JurisdictionReports(
     /** Like {@link #fetchAll}, for a list that only the nodes know: it warns of gaps, and fails if none answered. */
     static List<JurisdictionReports> fetchForListing(Router router, Console console) {
         List<JurisdictionReports> all = fetchAll(router);
-        requireAnswer(all, console);
+        printConnectionErrors(all, console);
+        requireAnswer(all);
         all.stream()
-                .filter(each -> !each.health.serving())
+                .filter(each -> each.connectionError == null && !each.health.serving())
                 .forEach(each -> console.printProgress(
                         "warning: jurisdiction " + each.health.name() + " is not serving; the list may be incomplete"));
         return all;
     }
 
-    /** Prints why a jurisdiction accepted no connection, and fails unless at least one shard answered. */
-    private static void requireAnswer(List<JurisdictionReports> all, Console console) {
+    /** Prints why a jurisdiction accepted no connection. Its nodes may be healthy and refuse the certificate. */
+    static void printConnectionErrors(List<JurisdictionReports> all, Console console) {
         all.stream()
                 .filter(each -> each.connectionError != null)
-                .forEach(each -> console.printProgress(
-                        "warning: jurisdiction " + each.health.name() + ": " + each.connectionError));
+                .forEach(each -> console.printProgress("warning: jurisdiction " + each.health.name()
+                        + " accepted no connection; the list is incomplete: " + each.connectionError));
+    }
+
+    private static void requireAnswer(List<JurisdictionReports> all) {
         if (all.stream()
                 .flatMap(each -> each.reports.stream())
                 .noneMatch(report -> report.status().isPresent())) {

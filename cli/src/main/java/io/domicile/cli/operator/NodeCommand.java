@@ -106,7 +106,7 @@ public final class NodeCommand {
     @Command(name = "list", description = "Show each node's state, replicas, leaderships and load.")
     void listNodes(@Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN)) {
-            NodeListing listing = NodeListing.fetchListing(router);
+            NodeListing listing = NodeListing.fetchListing(router, console);
             console.printResult(listing, listing::formatTable);
         }
     }

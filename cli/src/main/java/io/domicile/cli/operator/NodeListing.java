@@ -2,6 +2,7 @@ package io.domicile.cli.operator;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.Table;
 import io.domicile.client.ShardReport;
@@ -26,13 +27,14 @@ record NodeListing(List<Row> nodes) {
     private record ReplicaKey(String node, int partition, int replicaId) {}
 
     /** Asks all nodes twice, to measure their load. */
-    static NodeListing fetchListing(Router router) {
+    static NodeListing fetchListing(Router router, Console console) {
         List<JurisdictionReports> first = JurisdictionReports.fetchAll(router);
         // A fetch ends with the timeouts of the silent nodes, so the answers are as far apart as the two ends.
         long firstNanos = System.nanoTime();
         Polling.sleep(SAMPLE_INTERVAL);
         List<JurisdictionReports> second = JurisdictionReports.fetchAll(router);
         double elapsedSeconds = (System.nanoTime() - firstNanos) / 1e9;
+        JurisdictionReports.printConnectionErrors(second, console);
 
         Map<ReplicaKey, Long> firstCounts = collectWorkCounts(first);
         Map<String, Long> workByNode = new HashMap<>();

@@ -121,8 +121,6 @@ final class RecoveryEvidence {
                         .filter(order -> Set.of("accepted", "outcome_unknown", "")
                                 .contains(outcomes.getOrDefault(order.getKey(), "")))
                         .flatMap(order -> order.getValue().stream())
-                        .filter(user -> map.regions().stream()
-                                .anyMatch(region -> region.name().equals(user.region())))
                         .toList())
                 .revokedUsers();
     }
@@ -154,10 +152,15 @@ final class RecoveryEvidence {
                 position + " is not a line of an audit log of format version 1");
         String id = entry.path("id").asText();
         for (JsonNode user : entry.at("/order/revoked_users")) {
-            revocationsByOrderId
-                    .computeIfAbsent(id, _ -> new ArrayList<>())
-                    .add(new Topology.User(
-                            user.path("region").asText(), user.path("name").asText()));
+            String region = user.path("region").asText();
+            // A region that the map does not list may have replaced another since cluster.json was written.
+            if (topology.findRegion(region)
+                    .map(location -> location.jurisdiction().name().equals(jurisdiction))
+                    .orElseGet(() -> isLocalNode(entry.path("node").asText()))) {
+                revocationsByOrderId
+                        .computeIfAbsent(id, _ -> new ArrayList<>())
+                        .add(new Topology.User(region, user.path("name").asText()));
+            }
         }
         if (entry.has("outcome")) {
             outcomes.put(id, entry.path("outcome").asText());

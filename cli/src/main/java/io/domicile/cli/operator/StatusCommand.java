@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "status",
         description = "Show whether each jurisdiction can survive a region loss now, and what moves wait for.",
-        footer = {"", "The exit code is 1 if no node answers."})
+        footer = {"", "The exit code is 1 if no node answers, or if a jurisdiction refuses the request."})
 public final class StatusCommand implements Callable<Integer> {
     private static final int MAX_TEXT_MOVES = 20;
 
@@ -41,13 +42,22 @@ public final class StatusCommand implements Callable<Integer> {
     public Integer call() {
         try (Router router = connection.connect(Role.ADMIN);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<ClusterStatus>> statuses = router.listSelectedJurisdictions().stream()
+            List<CompletableFuture<ClusterStatus>> futures = router.listSelectedJurisdictions().stream()
                     .map(name -> CompletableFuture.supplyAsync(() -> fetchStatus(router, name), executor))
                     .toList();
-            ClusterStatus result = ClusterStatus.mergeStatuses(
-                    statuses.stream().map(CompletableFuture::join).toList());
-            console.printResult(result, () -> formatResult(result));
-            if (result.jurisdictions().stream()
+            // A refusal says nothing about a jurisdiction's health, and must not hide the other jurisdictions.
+            List<ClusterStatus> statuses = futures.stream()
+                    .flatMap(future -> future.thenApply(Stream::of)
+                            .exceptionally(_ -> Stream.empty())
+                            .join())
+                    .toList();
+            if (!statuses.isEmpty()) {
+                ClusterStatus result = ClusterStatus.mergeStatuses(statuses);
+                console.printResult(result, () -> formatResult(result));
+            }
+            futures.forEach(CompletableFuture::join);
+            if (statuses.stream()
+                    .flatMap(status -> status.jurisdictions().stream())
                     .flatMap(health -> health.nodes().stream())
                     .allMatch(NodeHealth::isUnreachable)) {
                 throw new CommandException(CommandException.UNAVAILABLE, "no node answered");
@@ -60,10 +70,8 @@ public final class StatusCommand implements Callable<Integer> {
         try {
             return router.getAdminClient(jurisdiction).fetchStatus();
         } catch (CommandException e) {
-            // A revocation in one jurisdiction must not hide the others.
-            if (!e.getCode().equals(CommandException.UNAVAILABLE)
-                    && router.listSelectedJurisdictions().size() == 1) {
-                throw e;
+            if (!e.getCode().equals(CommandException.UNAVAILABLE)) {
+                throw new CommandException(e.getCode(), "jurisdiction " + jurisdiction + ": " + e.getMessage(), e);
             }
             console.printProgress("warning: jurisdiction " + jurisdiction + ": " + e.getMessage());
             return ClusterStatus.create(router.getTopology(), jurisdiction, List.of());

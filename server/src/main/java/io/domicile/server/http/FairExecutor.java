@@ -19,12 +19,19 @@ import java.util.concurrent.TimeoutException;
 /**
  * Charges the large requests of one connection to its user before they run. The size of a result is not known in advance, so
  * a request first runs with a limit on it. If the shard refuses that, the request is large, and runs again in its turn.
+ * Below that limit, a request is charged its body and the size of the connection's previous result.
  */
 final class FairExecutor implements RequestExecutor {
     static final int MAX_SMALL_BYTES = 256 << 10;
 
+    /** A request up to this size costs little more than an empty one, and never waits. */
+    static final int MAX_UNCHARGED_BYTES = 16 << 10;
+
     /** Leaves a large request time to run within {@link HttpApi#REQUEST_TIMEOUT}. */
     static final long MAX_WAIT_MILLIS = 3_000;
+
+    /** Lets a request that has not waited end with its own timeout, whose outcome can be definite. */
+    private static final long TIMEOUT_MARGIN_MILLIS = 200;
 
     private static final Set<Endpoint> READING_ENDPOINTS =
             EnumSet.of(Endpoint.GET_RECORD, Endpoint.SCAN, Endpoint.TRANSACT);
@@ -33,6 +40,7 @@ final class FairExecutor implements RequestExecutor {
     private final TransferQueue transfers;
     private final Channel channel;
     private final MemoryBudget.Account account;
+    private volatile int previousResultBytes;
 
     FairExecutor(RequestExecutor delegate, TransferQueue transfers, Channel channel, MemoryBudget.Account account) {
         this.delegate = delegate;
@@ -44,14 +52,21 @@ final class FairExecutor implements RequestExecutor {
     @Override
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         long startNanos = System.nanoTime();
-        if (body.length > MAX_SMALL_BYTES && head.getEndpoint().getRequiredPermission() == Permission.ACCESS_DATA) {
+        if (head.getEndpoint().getRequiredPermission() != Permission.ACCESS_DATA) {
+            return delegate.executeRequest(caller, head, body);
+        }
+        if (body.length > MAX_SMALL_BYTES) {
             return executeLargeRequest(caller, head, body, startNanos);
         }
         if (!READING_ENDPOINTS.contains(head.getEndpoint())) {
-            return delegate.executeRequest(caller, head, body);
+            return executeSmallRequest(caller, head, body, startNanos, body.length);
         }
         head.setMaxReadBytes(MAX_SMALL_BYTES);
-        return delegate.executeRequest(caller, head, body)
+        return executeSmallRequest(caller, head, body, startNanos, body.length + previousResultBytes)
+                .thenApply(response -> {
+                    previousResultBytes = response.content().readableBytes();
+                    return response;
+                })
                 .exceptionallyCompose(error -> getCause(error) instanceof DomicileException failure
                                 && failure.getCode() == ErrorCode.TOO_LARGE
                         ? CompletableFuture.completedFuture(head)
@@ -60,28 +75,53 @@ final class FairExecutor implements RequestExecutor {
                         : CompletableFuture.failedFuture(error));
     }
 
+    private CompletableFuture<FullHttpResponse> executeSmallRequest(
+            Identity caller, RequestHead head, byte[] body, long startNanos, int estimatedBytes) {
+        if (estimatedBytes <= MAX_UNCHARGED_BYTES) {
+            return delegate.executeRequest(caller, head, body);
+        }
+        return refuseAfterWait(
+                transfers.runMediumTransfer(
+                        channel,
+                        account,
+                        estimatedBytes,
+                        MAX_WAIT_MILLIS,
+                        () -> executeAfterWait(caller, head, body, startNanos)),
+                caller,
+                MAX_UNCHARGED_BYTES);
+    }
+
     private CompletableFuture<FullHttpResponse> executeLargeRequest(
             Identity caller, RequestHead head, byte[] body, long startNanos) {
         head.setMaxReadBytes(0);
-        ErrorCode timeoutCode = head.getEndpoint().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
         CompletableFuture<FullHttpResponse> response = transfers.runTransfer(
                 channel,
                 account,
                 // A large body has been charged while it arrived.
                 body.length > MAX_SMALL_BYTES ? 0 : Limits.MAX_VALUE_BYTES,
                 MAX_WAIT_MILLIS - getMillisSince(startNanos),
-                () -> replaceTimeout(
-                        delegate.executeRequest(caller, head, body)
-                                .orTimeout(
-                                        HttpApi.REQUEST_TIMEOUT.toMillis() - getMillisSince(startNanos),
-                                        TimeUnit.MILLISECONDS),
-                        timeoutCode,
-                        "no replica served the request within " + HttpApi.REQUEST_TIMEOUT.toMillis() + " ms"));
+                () -> executeAfterWait(caller, head, body, startNanos));
+        return refuseAfterWait(response, caller, MAX_SMALL_BYTES);
+    }
+
+    private CompletableFuture<FullHttpResponse> executeAfterWait(
+            Identity caller, RequestHead head, byte[] body, long startNanos) {
         return replaceTimeout(
-                response,
+                delegate.executeRequest(caller, head, body)
+                        .orTimeout(
+                                HttpApi.REQUEST_TIMEOUT.toMillis() + TIMEOUT_MARGIN_MILLIS - getMillisSince(startNanos),
+                                TimeUnit.MILLISECONDS),
+                head.getEndpoint().isRead() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                "no replica served the request within " + HttpApi.REQUEST_TIMEOUT.toMillis() + " ms");
+    }
+
+    private static <T> CompletableFuture<T> refuseAfterWait(
+            CompletableFuture<T> transfer, Identity caller, int thresholdBytes) {
+        return replaceTimeout(
+                transfer,
                 ErrorCode.OVERLOADED,
                 "user " + caller.name() + " has too many unfinished requests or unread responses of more than "
-                        + MAX_SMALL_BYTES + " bytes");
+                        + thresholdBytes + " bytes");
     }
 
     private static <T> CompletableFuture<T> replaceTimeout(CompletableFuture<T> future, ErrorCode code, String detail) {

@@ -13,21 +13,27 @@ import java.util.function.Supplier;
 
 /**
  * Starts the large requests of each user in order, a few at a time, and only once the {@link MemoryBudget} has reserved their
- * bytes. A user who asks for more than it reads therefore delays only itself. Thread-safe.
+ * bytes. A user who asks for more than it reads therefore delays only itself. Its medium requests have a separate queue,
+ * which limits their total size. Thread-safe.
  */
 public final class TransferQueue {
     /** With two, one request is on the wire while the shard executes the other. */
     static final int MAX_RUNNING_PER_USER = 2;
+
+    /** Bounds the work that one user's medium requests queue ahead of other users. */
+    static final long MAX_RUNNING_BYTES = 2 << 20;
 
     /** How often the first waiting request of a user asks for memory. */
     static final long RETRY_MILLIS = 10;
 
     private static final class User {
         final SequencedSet<Transfer> waitingTransfers = new LinkedHashSet<>();
-        int runningCount;
+        long runningBytes;
     }
 
-    private final Map<String, User> usersByName = new HashMap<>();
+    private record QueueKey(String user, boolean isLarge) {}
+
+    private final Map<QueueKey, User> usersByKey = new HashMap<>();
 
     /**
      * Runs {@code request} on the event loop of {@code channel}, which must be the calling thread, once {@code account} has
@@ -40,9 +46,28 @@ public final class TransferQueue {
             long byteCount,
             long timeoutMillis,
             Supplier<CompletableFuture<T>> request) {
-        Transfer transfer = addTransfer(channel, account, byteCount);
+        QueueKey key = new QueueKey(account.getUser(), true);
+        return runQueuedTransfer(
+                addTransfer(key, channel, account, byteCount, MAX_RUNNING_BYTES / MAX_RUNNING_PER_USER),
+                timeoutMillis,
+                request);
+    }
+
+    /** Like {@link #runTransfer}, for a request that reserves no memory and transfers about {@code estimatedBytes}. */
+    public <T> CompletableFuture<T> runMediumTransfer(
+            Channel channel,
+            MemoryBudget.Account account,
+            long estimatedBytes,
+            long timeoutMillis,
+            Supplier<CompletableFuture<T>> request) {
+        QueueKey key = new QueueKey(account.getUser(), false);
+        return runQueuedTransfer(addTransfer(key, channel, account, 0, estimatedBytes), timeoutMillis, request);
+    }
+
+    private static <T> CompletableFuture<T> runQueuedTransfer(
+            Transfer transfer, long timeoutMillis, Supplier<CompletableFuture<T>> request) {
         Future<?> timeout =
-                channel.eventLoop().schedule(transfer::cancelTransfer, timeoutMillis, TimeUnit.MILLISECONDS);
+                transfer.channel.eventLoop().schedule(transfer::cancelTransfer, timeoutMillis, TimeUnit.MILLISECONDS);
         transfer.tryStart();
         return transfer.admission.thenCompose(_ -> request.get()).whenComplete((_, _) -> {
             timeout.cancel(false);
@@ -50,22 +75,33 @@ public final class TransferQueue {
         });
     }
 
-    private synchronized Transfer addTransfer(Channel channel, MemoryBudget.Account account, long byteCount) {
-        User user = usersByName.computeIfAbsent(account.getUser(), _ -> new User());
-        Transfer transfer = new Transfer(user, channel, account, byteCount);
+    private synchronized Transfer addTransfer(
+            QueueKey key, Channel channel, MemoryBudget.Account account, long byteCount, long chargedBytes) {
+        User user = usersByKey.computeIfAbsent(key, _ -> new User());
+        Transfer transfer = new Transfer(key, user, channel, account, byteCount, chargedBytes);
         user.waitingTransfers.add(transfer);
         return transfer;
     }
 
     private final class Transfer {
+        private final QueueKey key;
         private final User user;
         private final Channel channel;
         private final MemoryBudget.Account account;
         private final long byteCount;
+        private final long chargedBytes;
         private final CompletableFuture<Void> admission = new CompletableFuture<>();
         private boolean isRetryScheduled;
 
-        Transfer(User user, Channel channel, MemoryBudget.Account account, long byteCount) {
+        Transfer(
+                QueueKey key,
+                User user,
+                Channel channel,
+                MemoryBudget.Account account,
+                long byteCount,
+                long chargedBytes) {
+            this.key = key;
+            this.chargedBytes = chargedBytes;
             this.user = user;
             this.channel = channel;
             this.account = account;
@@ -91,9 +127,9 @@ public final class TransferQueue {
 
         void removeTransfer() {
             synchronized (TransferQueue.this) {
-                user.runningCount -= user.waitingTransfers.remove(this) ? 0 : 1;
-                if (user.runningCount == 0 && user.waitingTransfers.isEmpty()) {
-                    usersByName.remove(account.getUser());
+                user.runningBytes -= user.waitingTransfers.remove(this) ? 0 : chargedBytes;
+                if (user.runningBytes == 0 && user.waitingTransfers.isEmpty()) {
+                    usersByKey.remove(key);
                 }
                 wakeNextTransfer();
             }
@@ -114,14 +150,14 @@ public final class TransferQueue {
 
         private boolean isNext() {
             synchronized (TransferQueue.this) {
-                return user.runningCount < MAX_RUNNING_PER_USER && equals(user.waitingTransfers.getFirst());
+                return user.runningBytes < MAX_RUNNING_BYTES && equals(user.waitingTransfers.getFirst());
             }
         }
 
         private void markRunning() {
             synchronized (TransferQueue.this) {
                 user.waitingTransfers.remove(this);
-                user.runningCount++;
+                user.runningBytes += chargedBytes;
                 wakeNextTransfer();
             }
         }

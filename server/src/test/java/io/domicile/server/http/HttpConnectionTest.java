@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -366,18 +365,59 @@ class HttpConnectionTest {
     }
 
     @Test
-    @ExpectedToFail("requests of at most MAX_SMALL_BYTES have no limit per user")
     void limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers() {
-        List<EmbeddedChannel> channels = new ArrayList<>();
-        for (int index = 0; index < 300; index++) {
-            channels.add(new EmbeddedChannel());
-            addConnection(channels.getLast());
-            channels.getLast().writeInbound(Unpooled.copiedBuffer(GET, ISO_8859_1));
-        }
-        int runningCount = calls.size();
-        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        List<EmbeddedChannel> channels = openReadingConnections(300, 250_000);
+        sendOnAll(channels, GET);
+        assertThat(calls).hasSize(9);
 
-        assertThat(runningCount).isLessThan(channels.size());
+        completeLastCall();
+        channels.forEach(EmbeddedChannel::runPendingTasks);
+        assertThat(calls).hasSize(10);
+
+        sendText(GET);
+        assertThat(calls).as("a request without a charge does not wait").hasSize(11);
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @Test
+    void limitsTheMediumWritesOfOneUserAndRefusesThoseThatWaitTooLong() {
+        List<EmbeddedChannel> channels = openReadingConnections(10, 1);
+        sendOnAll(channels, PUT + "Content-Length: 250000\r\n\r\n" + "x".repeat(250_000));
+        assertThat(calls).hasSize(9);
+
+        channels.getLast().advanceTimeBy(FairExecutor.MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        channels.getLast().runScheduledPendingTasks();
+        assertThat(readOutput(channels.getLast())).startsWith("HTTP/1.1 429");
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        calls.forEach(call -> call.result().complete(Responses.createEmptyResponse(HttpResponseStatus.NO_CONTENT)));
+    }
+
+    @Test
+    void runsAllReadsOfSmallValuesAtOnce() {
+        List<EmbeddedChannel> channels = openReadingConnections(300, FairExecutor.MAX_UNCHARGED_BYTES);
+        sendOnAll(channels, GET);
+
+        assertThat(calls).hasSameSizeAs(channels);
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    /** Opens connections, each of which has read a value of {@code valueBytes}. */
+    private List<EmbeddedChannel> openReadingConnections(int connectionCount, int valueBytes) {
+        List<EmbeddedChannel> channels = new ArrayList<>();
+        for (int index = 0; index < connectionCount; index++) {
+            EmbeddedChannel connection = new EmbeddedChannel();
+            channels.add(connection);
+            addConnection(connection);
+            sendOnAll(List.of(connection), GET);
+            completeLastCall(new byte[valueBytes]);
+            assertThat(readOutput(connection)).startsWith("HTTP/1.1 200");
+        }
+        calls.clear();
+        return channels;
+    }
+
+    private static void sendOnAll(List<EmbeddedChannel> channels, String request) {
+        channels.forEach(connection -> connection.writeInbound(Unpooled.copiedBuffer(request, ISO_8859_1)));
     }
 
     private String sendValue(String userAgent, String body) {
@@ -413,6 +453,10 @@ class HttpConnectionTest {
     }
 
     private String readOutput() {
+        return readOutput(channel);
+    }
+
+    private static String readOutput(EmbeddedChannel channel) {
         channel.runPendingTasks();
         StringBuilder output = new StringBuilder();
         for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {

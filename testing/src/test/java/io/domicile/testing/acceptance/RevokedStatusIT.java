@@ -3,9 +3,9 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code status} with a revoked certificate. The revocation is permanent, so the class has its own cluster. */
 class RevokedStatusIT {
@@ -13,7 +13,6 @@ class RevokedStatusIT {
     private static final ClusterExtension CLUSTER = new ClusterExtension();
 
     @Test
-    @ExpectedToFail("status takes a refusal for an outage")
     void refusalIsNotReportedAsOutage() throws IOException {
         CLUSTER.runCommand("cert", "revoke", "eu-1", "admin-eu-1").requireSuccess();
         ClusterExtension.waitUntil(
@@ -22,6 +21,13 @@ class RevokedStatusIT {
         CommandResult result = CLUSTER.runCommand("status", "--output", "json");
 
         assertThat(ClusterExtension.MAPPER.readTree(result.stdout()).findValuesAsText("serving"))
-                .doesNotContain("false");
+                .containsOnly("true");
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("permission_denied", "jurisdiction eu", "revoked");
+        for (String command : List.of("node", "disk", "move")) {
+            assertThat(CLUSTER.runCommand(command, "list").stderr())
+                    .contains("revoked")
+                    .doesNotContain("not serving");
+        }
     }
 }

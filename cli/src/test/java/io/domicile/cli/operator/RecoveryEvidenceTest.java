@@ -1,0 +1,57 @@
+package io.domicile.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.cli.console.Console;
+import io.domicile.protocol.Topology;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryEvidenceTest {
+    @Test
+    void keepsTheRevocationsOfARegionThatIsNewerThanTheMap(@TempDir Path directory) throws IOException {
+        Path auditLog = Files.write(
+                directory.resolve("audit.jsonl"),
+                List.of(
+                        formatRevocation("eu-1-0", "eu-1"),
+                        formatRevocation("eu-2-0", "eu-4"),
+                        formatRevocation("eu-5-0", "eu-5"),
+                        formatRevocation("us-1-0", "us-1"),
+                        formatRevocation("us-2-0", "us-4")));
+        RecoveryEvidence evidence = new RecoveryEvidence(
+                new Console(InputStream.nullInputStream(), System.out, System.err),
+                new Topology(
+                        "test", 1, 1, List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3)), List.of()),
+                "eu");
+
+        evidence.readAuditLogs(auditLog);
+
+        assertThat(evidence.listRevokedUsers())
+                .extracting(Topology.User::region)
+                .containsExactlyInAnyOrder("eu-1", "eu-4", "eu-5");
+    }
+
+    private static Topology.Jurisdiction createJurisdiction(String name, int firstNodeId) {
+        return new Topology.Jurisdiction(
+                name,
+                IntStream.rangeClosed(1, 3)
+                        .mapToObj(number -> new Topology.Region(
+                                name + "-" + number,
+                                List.of(new Topology.Node(
+                                        firstNodeId + number - 1, name + "-" + number + "-0", "127.0.0.1", 1, 2, 3))))
+                        .toList());
+    }
+
+    private static String formatRevocation(String node, String region) {
+        return """
+                {"format_version": 1, "id": "%1$s", "node": "%1$s", \
+                "order": {"action": "revoke", "revoked_users": [{"region": "%2$s", "name": "alice"}]}}\
+                """.formatted(node, region);
+    }
+}
