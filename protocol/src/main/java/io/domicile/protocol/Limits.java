@@ -31,6 +31,9 @@ public final class Limits {
     /** A jurisdiction keeps this many finished moves of a customer, with their receipts, and allows as many unfinished. */
     public static final int MAX_RETAINED_MOVES = 100;
 
+    /** The number of idempotency keys that can request one move. The customer's header keeps the result of each. */
+    public static final int MAX_KEYS_PER_MOVE = 32;
+
     /** Bounds an encoded request, so that a node can forward any valid one in a frame. */
     public static final int MAX_REQUEST_BYTES = MAX_TRANSACTION_BYTES + (1 << 20);
 

@@ -22,6 +22,7 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.KeyedResult;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -121,9 +122,17 @@ final class Deduplicator {
     /** Returns the answer that the header keeps for the key of a move or an erasure, or null. It needs no records. */
     Response.@Nullable Builder findMoveAnswer(OwnedCustomer customer, RequestView request) {
         ByteString keyDigest = request.toMessage().getIdempotencyKeyDigest();
+        if (keyDigest.isEmpty()) {
+            return null;
+        }
         for (Move move : customer.getPlacement().getMovesList().reversed()) {
-            if (!keyDigest.isEmpty() && keyDigest.equals(move.getIdempotencyKeyDigest())) {
+            if (keyDigest.equals(move.getIdempotencyKeyDigest())) {
                 return replayResult(Slice.copyOf(move.getStoredResult()), request);
+            }
+            for (KeyedResult earlier : move.getEarlierResultsList().reversed()) {
+                if (keyDigest.equals(earlier.getIdempotencyKeyDigest())) {
+                    return replayResult(Slice.copyOf(earlier.getStoredResult()), request);
+                }
             }
         }
         return null;

@@ -12,12 +12,14 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.KeyedResult;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementOrBuilder;
@@ -231,7 +233,7 @@ final class PlacementCommands {
         }
         Move undecided = Moves.findUndecided(placement);
         if (undecided != null) {
-            return isSameMove(undecided, command) ? describeMove(customer, undecided) : refuseDuringMove();
+            return isSameMove(undecided, command) ? joinMove(customer, request, undecided, change) : refuseDuringMove();
         }
         if (!destination.isEmpty()
                 && placement.getMovesList().stream()
@@ -259,6 +261,28 @@ final class PlacementCommands {
         }
         return describeMove(
                 customer, change.getHeader().getPlacement().getMovesList().getLast());
+    }
+
+    /** Answers a request for the undecided {@code move}, and frees the fields in which the caller stores its keyed result. */
+    private Response.Builder joinMove(OwnedCustomer customer, Request request, Move move, Change.Builder change) {
+        if (request.getIdempotencyKey().isEmpty()) {
+            return describeMove(customer, move);
+        }
+        Move.Builder joined = move.toBuilder().clearIdempotencyKeyDigest().clearStoredResult();
+        if (!move.getIdempotencyKeyDigest().isEmpty()) {
+            joined.addEarlierResults(KeyedResult.newBuilder()
+                    .setIdempotencyKeyDigest(move.getIdempotencyKeyDigest())
+                    .setStoredResult(move.getStoredResult()));
+        }
+        if (joined.getEarlierResultsCount() >= Limits.MAX_KEYS_PER_MOVE) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
+                    "this move is in progress and already has " + Limits.MAX_KEYS_PER_MOVE
+                            + " idempotency keys; use one of them, or read the status of move "
+                            + new MoveId(customer.getDigest(), move.getAttempt()));
+        }
+        Moves.putMove(change, customer.getPlacement().toBuilder(), joined);
+        return describeMove(customer, move);
     }
 
     /**
