@@ -45,7 +45,9 @@ class JoinedMoveKeyTest {
             blockCopy(script);
             SequencedMap<Request, MoveStatus> results = requestMoves(script, Limits.MAX_KEYS_PER_MOVE);
 
-            assertThat(script.call(EU, createKeyedMove(script, "us")).getFailure().getCode())
+            assertThat(script.call(EU, createKeyedMove(script, "us"))
+                            .getFailure()
+                            .getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
             assertThat(script.startMove(EU, US)).isEqualTo(1);
             finishMoveAndCheckReplays(script, results);
@@ -55,9 +57,12 @@ class JoinedMoveKeyTest {
     @Test
     void joinedErasureIsAnsweredAfterItIsDone() {
         FaultScript.run(script -> {
-            String moveId = script.call(EU, createKeyedMove(script, "")).getMove().getMoveId();
+            String moveId =
+                    script.call(EU, createKeyedMove(script, "")).getMove().getMoveId();
             Request joining = createKeyedMove(script, "");
-            assertThat(script.call(EU, joining).getMove().getMoveId()).isNotEmpty().isEqualTo(moveId);
+            assertThat(script.call(EU, joining).getMove().getMoveId())
+                    .isNotEmpty()
+                    .isEqualTo(moveId);
 
             script.waitForMove(1, MoveState.MOVE_STATE_DONE);
 
@@ -83,11 +88,13 @@ class JoinedMoveKeyTest {
     private static void finishMoveAndCheckReplays(FaultScript script, SequencedMap<Request, MoveStatus> results) {
         script.healLinks();
         script.waitForMove(1, MoveState.MOVE_STATE_DONE);
-        results.forEach((request, expected) -> assertThat(script.call(EU, request).getMove()).isEqualTo(expected));
+        results.forEach((request, expected) ->
+                assertThat(script.call(EU, request).getMove()).isEqualTo(expected));
     }
 
     private Request createKeyedMove(FaultScript script, String destination) {
-        StartMove.Builder move = StartMove.newBuilder().setDestinationJurisdiction(destination).setExpectedEpoch(1);
+        StartMove.Builder move =
+                StartMove.newBuilder().setDestinationJurisdiction(destination).setExpectedEpoch(1);
         return keys.addKey(script.customer.createRequest().setStartMove(move).build());
     }
 }
