@@ -6,9 +6,12 @@
 
 **Cause.** The JDK's `Http1Request` encodes headers as US-ASCII, so both keys become `pago-?`.
 
-**Fix.** `ClientDefects` refuses an unquoted key with `?` from the Java libraries. Refusing it from every caller would break
-correct programs. A caller that overrides `User-Agent`, or quotes a non-ASCII key, is not detected.
+**Fix.** `ClientDefects` refuses a key with `?` from the Java libraries. The first version exempted quoted keys and recommended
+quotes. A model that tested the fix showed that quoted keys merge as well.
 
-**Cost.** A Java program whose keys contain a literal `?` must quote them. Both spellings are one key.
+**Limit.** A Java caller that overrides `User-Agent` sends exactly the bytes of a correct program that repeats a request with the
+key `pago-?`. No node can tell the two apart, and refusing both would break that program.
+
+**Cost.** A Java program whose keys contain a literal `?` must set its own `User-Agent`.
 
 **Test.** `HttpConnectionTest.refusesAnIdempotencyKeyWithAReplacedCharacter`.

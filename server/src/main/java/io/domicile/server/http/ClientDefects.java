@@ -34,14 +34,13 @@ final class ClientDefects {
         }
     }
 
-    /** Throws {@code invalid_argument} if a bare key may have lost characters. A quoted key must be ASCII anyway. */
+    /** Throws {@code invalid_argument} if the key may have lost characters. */
     static void checkIdempotencyKey(HttpHeaders headers) {
         String key = headers.get("Idempotency-Key", "");
         if (key.contains("?")
-                && !key.startsWith("\"")
                 && REPLACING_USER_AGENT.matcher(headers.get("User-Agent", "")).lookingAt()) {
             throw reportInvalid("Idempotency-Key contains '?', which this User-Agent sends for a non-ASCII character;"
-                    + " use an ASCII key, in double quotes if it contains '?'");
+                    + " use an ASCII key without '?'");
         }
     }
 }

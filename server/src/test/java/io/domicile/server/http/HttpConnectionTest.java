@@ -353,6 +353,7 @@ class HttpConnectionTest {
     @ValueSource(strings = {"Java-http-client/25", "Apache-HttpClient/5.2", "OpenAPI-Generator/1/java"})
     void refusesAnIdempotencyKeyWithAReplacedCharacter(String userAgent) {
         assertThat(sendKey(userAgent, "pay-?")).startsWith("HTTP/1.1 400").contains("non-ASCII");
+        assertThat(sendKey(userAgent, "\"pay-?\"")).startsWith("HTTP/1.1 400");
         assertThat(calls).isEmpty();
     }
 
@@ -360,7 +361,7 @@ class HttpConnectionTest {
     void acceptsALiteralQuestionMarkInAnIdempotencyKey() {
         sendKey("curl/8", "pay-?");
         completeLastCall();
-        sendKey("Java-http-client/25", "\"pay-?\"");
+        sendKey("payments/1", "\"pay-?\"");
         assertThat(calls).hasSize(2);
     }
 
