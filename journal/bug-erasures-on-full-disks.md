@@ -23,19 +23,15 @@ copy of the other customers' unsaved changes, so it still could not be truncated
 **Cause.** A checkpoint used up the store's spare segment, and stalled the pipeline that purges share. A store without a checkpoint had no spare at all.
 
 **Fix.** A checkpoint estimates each customer's output before it takes the changes, and waits unless half a segment remains. Merges do the same, and the
-cleaner starts only on a segment that fits. An estimate for the whole checkpoint had been rejected, because it would
+cleaner starts only on a segment that fits. The first change allocates the spare. An estimate for the whole checkpoint had been rejected, because it would
 stop many that fit.
 
 **Failed attempts.** With the store's fix alone, erasures finished, and their receipts used up the log's reserve. Receipts now stop at the reserve, and new
 erasures before it. Then a restart stalled two logs, until optional marks stopped while the store has no capacity.
 
-**Tests.** `FullDiskErasureTest.erasureFinishesWhileCheckpointLacksSpace`.
+**Tests.** `FullDiskErasureTest.erasureFinishesWhileCheckpointLacksSpace` and `erasureFinishesLongAfterDisksHaveFilled`, and
+`FullDiskCatalogTest.drainedNodeWithoutSegmentOrFreeSpaceIsReleased`.
 
-**Cost.** A checkpoint needs 8 MiB more. Fewer erasures fit into a log, because they now write receipts too.
-
-**Open.** A store without any checkpoint or purge still has no segment, so `erasureFinishesLongAfterDisksHaveFilled` and
-`FullDiskCatalogTest.drainedNodeWithoutSegmentOrFreeSpaceIsReleased` are expected to fail. Allocating the spare at the first change made both scenarios pass.
-It was undone, because `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` then had 6 failed writes at 72%. No disk is full there, so the
-changed schedule probably revealed a remaining fault of drains on slow links.
+**Cost.** A checkpoint needs 8 MiB more. Fewer erasures fit into a log, because they now write receipts too. A shard takes 16 MiB at its first change instead of its first checkpoint.
 
 **Limit.** The check reserves nothing. If another writer fills the disk during a step of more than 8 MiB, the pipeline can still stall.

@@ -76,6 +76,7 @@ public final class SegmentStore implements RecordStore {
     private final SegmentVerifier verifier;
     private boolean damaged;
     private boolean damageCleared;
+    private boolean isSpareRequested;
 
     private SegmentStore(Disk disk, DamageMarker damageMarker, StoreRecovery.Result recovered, Scheduler scheduler) {
         this.damageMarker = damageMarker;
@@ -108,7 +109,7 @@ public final class SegmentStore implements RecordStore {
                         deferredEraser,
                         merger,
                         verifier,
-                        new SpareAllocator(storage)));
+                        new SpareAllocator(storage, buffer)));
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         prefetcher = new Prefetcher(index, cache.createPrefetch());
         DeletedRanges deletedRanges = new DeletedRanges();
@@ -130,7 +131,7 @@ public final class SegmentStore implements RecordStore {
 
     /**
      * Opens the store in a directory of its own, which may be empty. It blocks during recovery. It may be called on any
-     * thread, since background work starts only with the first checkpoint or large import.
+     * thread, since background work starts only after the first change, checkpoint or purge.
      */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings) {
         return open(disk, settings, Scheduler.createUnpaced());
@@ -397,6 +398,11 @@ public final class SegmentStore implements RecordStore {
     @Override
     public long getDirtyBytes() {
         pipeline.resumeIfStalled();
+        if (!isSpareRequested && buffer.getUnwrittenBytes() > 0) {
+            // The disk may fill before the first checkpoint.
+            isSpareRequested = true;
+            pipeline.startNextStep();
+        }
         return buffer.getDirtyBytes();
     }
 

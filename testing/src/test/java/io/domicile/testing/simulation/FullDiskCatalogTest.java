@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The catalog accepts edits of the map without any free space. */
 class FullDiskCatalogTest {
@@ -80,9 +79,6 @@ class FullDiskCatalogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A store has no segment before its first checkpoint",
-            withExceptions = KnownBugException.class)
     void drainedNodeWithoutSegmentOrFreeSpaceIsReleased() {
         FaultScript.run(FullDiskCatalogTest::checkDrainOfFullNode);
     }
@@ -97,7 +93,7 @@ class FullDiskCatalogTest {
         script.waitUntil(() -> script.listGroups(node).isEmpty());
         script.runForMillis(30_000);
 
-        KnownBugException.throwIf(isHolder(script, node), "the node erases its replicas only with free space");
+        assertThat(isHolder(script, node)).isFalse();
     }
 
     @Test

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
@@ -95,9 +94,6 @@ class FullDiskErasureTest {
 
     /** The stores have had no checkpoint, and the idle logs have had time to fill. */
     @Test
-    @ExpectedToFail(
-            value = "A store has no segment before its first checkpoint",
-            withExceptions = KnownBugException.class)
     void erasureFinishesLongAfterDisksHaveFilled() {
         FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
             script.write(EU, "large", "v".repeat(200_000));
@@ -108,7 +104,7 @@ class FullDiskErasureTest {
                     .matches(Response::hasMove);
             script.runForMillis(20_000);
 
-            KnownBugException.throwIf(script.sumCounters(EU, "moves_done") == 0, "the erasure is not done");
+            assertThat(script.sumCounters(EU, "moves_done")).isOne();
         });
     }
 
