@@ -13,8 +13,11 @@ so every open that finds only one valid copy repeats them. The log, which is mar
 
 The log also opens with one copy of its manifest, and adds the other at the first write with space. A single copy first seemed unsafe. But this manifest lies within
 one sector, whose atomic write the log already assumes, and a torn one is reported as damage. A missing or short segment is replaced by the last
-spare one, which takes over its blocks, so the log keeps space for the start's records. A short last segment with records still stops the open: such a log has no room for a start.
+spare one, which takes over its blocks, so the log keeps space for the start's records.
 
-**Tests.** `SegmentStoreSpaceTest.opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater`, and the `opensOnFullDisk` tests of `SegmentedLogTest`.
+A short last segment, which a copy leaves when it runs out of space, stopped the open at first. The log now ends after that file's whole blocks, and extends the file
+before it appends or recycles another. If records fill the file, the start waits for space. Dropping records to make room was rejected, since the copy may be the last one.
+
+**Tests.** `SegmentStoreSpaceTest.opensOnFullDiskWithOneManifestCopyAndRestoresTheOtherLater`, and the `opensOnFullDisk` tests and `shortLastSegmentTakesRecordsOnFullDisk` of `SegmentedLogTest`.
 
 **Cost.** After a torn or corrupt copy of the store's manifest, the first purge repeats all earlier erasures.

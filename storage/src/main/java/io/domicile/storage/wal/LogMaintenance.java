@@ -81,8 +81,8 @@ final class LogMaintenance {
             return false;
         }
         long endOffset = manifest.endOffset();
-        while (endOffset < targetOffset && files.allocateSegment(endOffset)) {
-            endOffset += settings.segmentBytes();
+        while (endOffset < targetOffset && files.allocateSegment(settings.getSegmentStart(endOffset))) {
+            endOffset = settings.getSegmentStart(endOffset) + settings.segmentBytes();
         }
         publishEndOffset(endOffset);
         return endOffset >= targetOffset;
@@ -139,7 +139,7 @@ final class LogMaintenance {
         removeOverwrittenIndexes();
         long targetOffset = settings.getSegmentStart(manifest.getStartOffset());
         long endOffset = manifest.endOffset();
-        for (; removedOffset < targetOffset && endOffset < recycleLimitOffset; endOffset += settings.segmentBytes()) {
+        while (removedOffset < targetOffset && canRecycleTo(endOffset, recycleLimitOffset)) {
             long segmentOffset = settings.getSegmentStart(removedOffset);
             files.recycleSegment(segmentOffset, endOffset);
             indexes.stale()
@@ -147,8 +147,14 @@ final class LogMaintenance {
                             endOffset,
                             Objects.requireNonNullElseGet(indexes.current().remove(segmentOffset), OwnerIndex::new));
             removedOffset = segmentOffset + settings.segmentBytes();
+            endOffset += settings.segmentBytes();
         }
         publishEndOffset(endOffset);
+    }
+
+    /** No segment can follow a short one. Deleting them frees the space to extend it. */
+    private boolean canRecycleTo(long endOffset, long recycleLimitOffset) {
+        return endOffset < recycleLimitOffset && endOffset == settings.getSegmentStart(endOffset);
     }
 
     private long zeroRemovedRange(long targetOffset, boolean readsBack, long recycleLimitOffset) {
@@ -162,7 +168,7 @@ final class LogMaintenance {
         }
         if (removedOffset == segmentOffset + settings.segmentBytes()) {
             indexes.current().remove(segmentOffset);
-            if (manifest.endOffset() < recycleLimitOffset) {
+            if (canRecycleTo(manifest.endOffset(), recycleLimitOffset)) {
                 files.recycleSegment(segmentOffset, manifest.endOffset());
                 publishEndOffset(manifest.endOffset() + settings.segmentBytes());
             } else {

@@ -1,7 +1,5 @@
 package io.domicile.storage.wal;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 
@@ -52,7 +50,10 @@ final class LogRecovery {
         }
         // This also syncs whatever a killed process wrote last.
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
-            if (!files.allocateSegment(offset)) {
+            int lengthBytes = getListedBytes(manifest, offset);
+            if (lengthBytes < settings.segmentBytes() && isComplete(manifest, segmentOffsets, offset)) {
+                files.openShortSegment(offset, lengthBytes);
+            } else if (!files.allocateSegment(offset)) {
                 manifest = repairSegmentWithoutSpace(manifest, offset);
             } else if (!segmentOffsets.contains(offset)) {
                 // The manifest lists the recreated segment already, so commits use it without another directory sync.
@@ -78,24 +79,24 @@ final class LogRecovery {
     }
 
     /**
-     * Replaces the missing or short segment at {@code gapOffset} with the last complete one, or else ends the log there. A
-     * replay could not pass the gap anyway.
+     * Replaces the missing or short segment at {@code gapOffset} with the last complete one, or else ends the log after
+     * its whole blocks. A replay could not pass the gap anyway.
      */
     private Manifest repairSegmentWithoutSpace(Manifest manifest, long gapOffset) {
         List<Long> offsets = files.listSegments();
-        long endOffset = offsets.reversed().stream()
+        long spareOffset = offsets.reversed().stream()
                 .filter(offset ->
                         offset > gapOffset && offset == settings.getSegmentStart(offset) && files.hasFullSize(offset))
                 .findFirst()
                 .orElse(gapOffset);
-        if (endOffset == gapOffset && offsets.contains(gapOffset) && files.hasCurrentRecords(gapOffset)) {
-            throw new UncheckedIOException(
-                    new IOException("No space is left to extend the short log segment at offset " + gapOffset));
-        }
+        int shortBytes = spareOffset == gapOffset && offsets.contains(gapOffset) ? files.getLengthBytes(gapOffset) : 0;
+        long endOffset = spareOffset + shortBytes;
         Manifest truncated = manifest.withDamage(endOffset).withEndOffset(endOffset);
         manifestFiles.writeManifest(truncated);
-        if (endOffset > gapOffset) {
-            files.replaceSegment(gapOffset, endOffset);
+        if (spareOffset > gapOffset) {
+            files.replaceSegment(gapOffset, spareOffset);
+        } else if (shortBytes > 0) {
+            files.openShortSegment(gapOffset, shortBytes);
         }
         files.listSegments().stream().filter(offset -> offset >= endOffset).forEach(files::removeStaleSegment);
         return truncated;
@@ -108,11 +109,14 @@ final class LogRecovery {
         boolean foundUnwrittenSector = false;
         for (long blockOffset = tailOffset; blockOffset < reader.getEndOffset(); blockOffset += settings.blockBytes()) {
             Sectors.State blockState = reader.classifyBlock(blockOffset);
-            if (blockState == Sectors.State.STALE) {
+            // An erasure of stale blocks covers whole segments, so those of a short one count as invalid.
+            boolean isStale =
+                    blockState == Sectors.State.STALE && blockOffset < settings.getSegmentStart(reader.getEndOffset());
+            if (isStale) {
                 reader.readBlock(blockOffset, block);
                 contents.addBlock(block, blockOffset, true);
             }
-            if (blockState == Sectors.State.STALE || blockState == Sectors.State.ZERO) {
+            if (isStale || blockState == Sectors.State.ZERO) {
                 foundUnwrittenSector = true;
                 continue;
             }
@@ -158,10 +162,19 @@ final class LogRecovery {
         }
         long firstSegmentOffset = settings.getSegmentStart(manifest.getStartOffset());
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
-            if (!segmentOffsets.contains(offset) || !files.hasFullSize(offset)) {
+            if (!isComplete(manifest, segmentOffsets, offset)) {
                 return manifest.withDamage(Long.MAX_VALUE);
             }
         }
         return manifest;
+    }
+
+    private boolean isComplete(Manifest manifest, List<Long> segmentOffsets, long segmentOffset) {
+        return segmentOffsets.contains(segmentOffset)
+                && files.getLengthBytes(segmentOffset) >= getListedBytes(manifest, segmentOffset);
+    }
+
+    private int getListedBytes(Manifest manifest, long segmentOffset) {
+        return (int) Math.min(manifest.endOffset() - segmentOffset, settings.segmentBytes());
     }
 }

@@ -5,9 +5,10 @@ import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
@@ -41,38 +42,39 @@ public final class LogScanner {
 
     /** Scans all files, and returns their total size. */
     public long scanDirectory() {
-        List<String> scannedNames = scanSegments();
+        Map<String, Integer> scannedBytesByName = scanSegments();
         long totalBytes = 0;
         for (String name : disk.listFiles()) {
             try (DiskFile file = disk.openFile(name)) {
                 long sizeBytes = file.getSizeBytes();
                 totalBytes += sizeBytes;
                 if (!new ManifestFiles(disk, settings).isIntactCopy(name, sizeBytes)) {
-                    requireZeros(name, file, scannedNames.contains(name) ? settings.segmentBytes() : 0);
+                    requireZeros(name, file, scannedBytesByName.getOrDefault(name, 0));
                 }
             }
         }
         return totalBytes;
     }
 
-    /** Scans each sequence of adjacent segments as one range, since a record may span them. Returns their names. */
-    private List<String> scanSegments() {
+    /** Scans each sequence of adjacent segments as one range, since a record may span them. Returns their lengths by name. */
+    private Map<String, Integer> scanSegments() {
         try (SegmentFiles files = new SegmentFiles(disk, settings)) {
             List<Long> offsets = files.listSegments().stream()
-                    .filter(offset -> offset == settings.getSegmentStart(offset) && files.hasFullSize(offset))
+                    .filter(offset -> offset == settings.getSegmentStart(offset))
                     .toList();
-            List<String> names = new ArrayList<>();
+            Map<String, Integer> lengthsByName = new HashMap<>();
             int firstIndex = 0;
             for (int index = 0; index < offsets.size(); index++) {
                 files.openSegment(offsets.get(index));
-                names.add(SegmentFiles.getFileName(offsets.get(index)));
-                long endOffset = offsets.get(index) + settings.segmentBytes();
+                int lengthBytes = files.getLengthBytes(offsets.get(index));
+                lengthsByName.put(SegmentFiles.getFileName(offsets.get(index)), lengthBytes);
+                long endOffset = offsets.get(index) + lengthBytes;
                 if (index + 1 == offsets.size() || offsets.get(index + 1) != endOffset) {
                     scanRange(files, offsets.get(firstIndex), endOffset);
                     firstIndex = index + 1;
                 }
             }
-            return names;
+            return lengthsByName;
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
  * The durable description of a log.
  *
  * @param starts by stream
- * @param endOffset the end of the last segment; no record passes it
+ * @param endOffset the end of the last segment, which on a full disk may be short; no record passes it
  * @param legacyEndOffset records before it have format 2 or 3, and all others a later one
  * @param syncedOffset all blocks before it were durable when the manifest was written
  */

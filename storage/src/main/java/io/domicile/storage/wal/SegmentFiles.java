@@ -48,8 +48,13 @@ final class SegmentFiles implements AutoCloseable {
     }
 
     boolean hasFullSize(long segmentOffset) {
+        return getLengthBytes(segmentOffset) == settings.segmentBytes();
+    }
+
+    /** Returns the size of an existing segment's whole blocks. */
+    int getLengthBytes(long segmentOffset) {
         try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
-            return file.getSizeBytes() >= settings.segmentBytes();
+            return (int) Math.min(file.getSizeBytes(), settings.segmentBytes()) & -settings.blockBytes();
         }
     }
 
@@ -59,7 +64,8 @@ final class SegmentFiles implements AutoCloseable {
         if (!disk.allocateFile(name, settings.segmentBytes())) {
             return false;
         }
-        openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(name));
+        // Commits may be using a short segment.
+        openFiles.computeIfAbsent(getSegmentNumber(segmentOffset), _ -> disk.openDirectFile(name));
         return true;
     }
 
@@ -99,15 +105,13 @@ final class SegmentFiles implements AutoCloseable {
         openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(name));
     }
 
-    /** Returns whether a closed, short segment starts with a block that was written at its offset. */
-    boolean hasCurrentRecords(long segmentOffset) {
-        try (DiskFile file = disk.openFile(getFileName(segmentOffset))) {
-            ByteBuffer blocks = readWholeBlocks(file);
-            Sectors.State state = blocks.hasRemaining()
-                    ? new Sectors(settings).classifySector(blocks, 0, segmentOffset)
-                    : Sectors.State.ZERO;
-            return state == Sectors.State.CURRENT || state == Sectors.State.LEGACY;
+    /** Opens a short segment that has {@code lengthBytes}, and erases the rest of its file. */
+    void openShortSegment(long segmentOffset, int lengthBytes) {
+        String name = getFileName(segmentOffset);
+        try (DiskFile file = disk.openFile(name)) {
+            eraseFileRange(file, lengthBytes, Math.toIntExact(file.getSizeBytes()) - lengthBytes);
         }
+        openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(name));
     }
 
     private ByteBuffer readWholeBlocks(DiskFile file) {

@@ -303,9 +303,7 @@ class SegmentedLogTest {
     void opensOnFullDiskWithMissingSegment() {
         commitRecords(12);
         SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
-        List<String> segmentNames = openDirectory().listFiles().stream()
-                .filter(name -> name.startsWith("segment-"))
-                .toList();
+        List<String> segmentNames = listSegmentNames();
         assertThat(segmentNames).hasSizeGreaterThan(2);
         for (String name : segmentNames) {
             restoreWithoutFile(snapshot, name);
@@ -357,9 +355,7 @@ class SegmentedLogTest {
     void opensOnFullDiskWithShortSegment() {
         commitRecords(12);
         SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
-        for (String name : openDirectory().listFiles().stream()
-                .filter(SegmentFiles::isSegmentName)
-                .toList()) {
+        for (String name : listSegmentNames()) {
             restoreWithHalfOfFile(snapshot, name);
             List<ByteString> expected = new ArrayList<>(reopenLog());
             restoreWithHalfOfFile(snapshot, name);
@@ -375,6 +371,59 @@ class SegmentedLogTest {
             truncateAll();
             assertThat(expected).as(name).noneMatch(record -> device.containsBytes(record.toByteArray()));
         }
+    }
+
+    /** A copy that runs out of space ends with a short file, here within any current or stale block. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensOnFullDiskWithShortLastSegment(boolean truncatesBeforeExtension) {
+        List<ByteString> records = new ArrayList<>(commitRecords(40));
+        log.truncate(log.roll(), () -> {});
+        flushUntilIdle();
+        records.addAll(commitRecords(12));
+        SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
+        for (String name : listSegmentNames()) {
+            for (int lengthBytes = 40; lengthBytes < SETTINGS.segmentBytes(); lengthBytes += SETTINGS.blockBytes()) {
+                restoreWithShortLastSegment(snapshot, name, lengthBytes);
+                List<ByteString> expected = new ArrayList<>(reopenLog());
+                restoreWithShortLastSegment(snapshot, name, lengthBytes);
+                device.setCapacityBytes(0);
+
+                assertThat(reopenLog()).isEqualTo(expected);
+                assertThat(reopenLog()).isEqualTo(expected);
+                assertThat(log.isDamaged()).isTrue();
+
+                if (truncatesBeforeExtension) {
+                    truncateAll();
+                    assertThat(records).noneMatch(record -> device.containsBytes(record.toByteArray()));
+                    expected.clear();
+                    assertThat(reopenLog()).isEmpty();
+                }
+                device.setCapacityBytes(1 << 20);
+                for (int tick = 0; tick < 100; tick++) {
+                    flushUntilIdle();
+                }
+                expected.addAll(commitRecords(20));
+                assertThat(reopenLog()).isEqualTo(expected);
+                assertThat(log.isDamaged()).isEqualTo(!truncatesBeforeExtension);
+            }
+        }
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void shortLastSegmentTakesRecordsOnFullDisk() {
+        List<ByteString> records = commitRecords(2);
+        restoreWithShortLastSegment(device.takeSnapshot(), SegmentFiles.getFileName(0), 600);
+        device.setCapacityBytes(0);
+        reopenLog();
+
+        records.addAll(commitRecords(2));
+
+        assertThat(reopenLog()).isEqualTo(records);
+        ScanResult scan = ScanResult.scanLog(openDirectory(), SETTINGS);
+        assertThat(scan.records).isEqualTo(records);
+        assertThat(scan.unattributedBytes).isZero();
     }
 
     @Test
@@ -604,19 +653,39 @@ class SegmentedLogTest {
 
     private void restoreWithHalfOfFile(SimulatedDisk.Snapshot snapshot, String name) {
         device.restoreSnapshot(snapshot);
+        shortenFile(name, SETTINGS.segmentBytes() / 2);
+    }
+
+    private void restoreWithShortLastSegment(SimulatedDisk.Snapshot snapshot, String name, int lengthBytes) {
+        device.restoreSnapshot(snapshot);
+        listSegmentNames().stream().filter(other -> other.compareTo(name) > 0).forEach(this::eraseFile);
+        shortenFile(name, lengthBytes);
+    }
+
+    private void shortenFile(String name, int lengthBytes) {
         device.setCapacityBytes(1 << 20);
         byte[] bytes = device.copyRawBytes("log/" + name);
+        eraseFile(name);
+        openDirectory().allocateFile(name, lengthBytes);
+        openDirectory().syncDirectory();
         try (DiskFile file = openDirectory().openFile(name)) {
-            file.writeZeros(0, bytes.length);
+            file.write(0, ByteBuffer.wrap(bytes, 0, lengthBytes));
+            file.sync();
+        }
+    }
+
+    private void eraseFile(String name) {
+        try (DiskFile file = openDirectory().openFile(name)) {
+            file.writeZeros(0, file.getSizeBytes());
             file.sync();
         }
         openDirectory().deleteFile(name);
-        openDirectory().allocateFile(name, bytes.length / 2);
-        openDirectory().syncDirectory();
-        try (DiskFile file = openDirectory().openFile(name)) {
-            file.write(0, ByteBuffer.wrap(bytes, 0, bytes.length / 2));
-            file.sync();
-        }
+    }
+
+    private List<String> listSegmentNames() {
+        return openDirectory().listFiles().stream()
+                .filter(SegmentFiles::isSegmentName)
+                .toList();
     }
 
     private void truncateAll() {
