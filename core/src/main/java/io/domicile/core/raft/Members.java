@@ -2,6 +2,7 @@ package io.domicile.core.raft;
 
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.Voter;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,15 +58,18 @@ final class Members {
                 .toList();
     }
 
-    /** Returns whether {@code learner} should become the voter of its region in place of {@code voterId}. */
-    boolean isSuccessor(Replica learner, int voterId) {
+    /** Returns whether {@code learner} should become the voter of its region in place of {@code voter}. */
+    boolean isSuccessor(Replica learner, Voter voter) {
+        int voterId = voter.getReplicaId();
         return learner.id() != voterId
                 && (learner.id() > voterId || directory.hasLeft(voterId))
-                && isNewestInRegion(learner);
+                && isNewestInRegion(learner, voter);
     }
 
-    private boolean isNewestInRegion(Replica replica) {
+    /** Ignores another replica on the node of {@code voter}, which cannot open before the voter has been replaced. */
+    private boolean isNewestInRegion(Replica replica, Voter voter) {
         return directory.getListed().stream()
+                .filter(other -> other.nodeId() != voter.getNodeId())
                 .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
     }
 

@@ -25,7 +25,7 @@ final class Reconfiguration {
         }
         for (Replicator replicator : replicators) {
             Replica learner = replicator.getReplica();
-            if (members.isSuccessor(learner, current.getVoters(learner.region()).getReplicaId())
+            if (members.isSuccessor(learner, current.getVoters(learner.region()))
                     && replicator.isReadyFor(READY_MILLIS)) {
                 return current.toBuilder()
                         .setVersion(current.getVersion() + 1)

@@ -61,6 +61,7 @@ final class ScriptedGroup implements ReplicaDirectory {
 
     private final TestNetwork network = new TestNetwork();
     private final Map<Integer, TestReplica> replicasById = new TreeMap<>();
+    private final Map<Integer, Replica> listedReplicasById = new TreeMap<>();
     private final List<LogEntry> committedEntries = new ArrayList<>();
 
     ScriptedGroup() {
@@ -107,6 +108,7 @@ final class ScriptedGroup implements ReplicaDirectory {
                     startReplica(id, false);
                     getReplica(id).getGroup().markUnverified();
                 });
+            case "relist-node" -> relistNode(numbers.get(0), numbers.get(1));
             case "add-replica" -> addReplica(numbers.get(0), numbers.get(1));
             case "expect" ->
                 selectReplicas(numbers)
@@ -119,7 +121,7 @@ final class ScriptedGroup implements ReplicaDirectory {
 
     @Override
     public List<Replica> getListed() {
-        return replicasById.values().stream().map(TestReplica::getAddress).toList();
+        return List.copyOf(listedReplicasById.values());
     }
 
     /** Restarts the group with its three first replicas, once one of them has a command. */
@@ -141,7 +143,7 @@ final class ScriptedGroup implements ReplicaDirectory {
 
     @Override
     public boolean hasLeft(int replicaId) {
-        return !replicasById.containsKey(replicaId);
+        return !listedReplicasById.containsKey(replicaId);
     }
 
     @Override
@@ -236,7 +238,15 @@ final class ScriptedGroup implements ReplicaDirectory {
         return replicasById.values().stream().filter(TestReplica::isRunning).toList();
     }
 
+    /** Lists the node of replica {@code id} under {@code newId}. The node keeps running replica {@code id}. */
+    private void relistNode(int id, int newId) {
+        Replica replica = listedReplicasById.remove(id);
+        listedReplicasById.put(newId, new Replica(newId, replica.nodeId(), replica.region()));
+        replicasById.keySet().forEach(otherId -> network.cutLink(otherId, newId));
+    }
+
     private void addReplica(int id, int region) {
+        listedReplicasById.put(id, new Replica(id, id, region));
         replicasById.put(id, new TestReplica(new Replica(id, id, region), this, network, replicasById));
         startReplica(id, false);
     }

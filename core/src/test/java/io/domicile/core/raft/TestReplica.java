@@ -273,7 +273,9 @@ final class TestReplica
 
     @Override
     public boolean isReachable(Replica replica) {
-        return replicasById.get(replica.id()).running && network.isConnected(address.id(), replica.id());
+        return replicasById.containsKey(replica.id())
+                && replicasById.get(replica.id()).running
+                && network.isConnected(address.id(), replica.id());
     }
 
     @Override
