@@ -9,6 +9,12 @@ import io.domicile.storage.RecordStore;
  * commit has saved, so a start recognizes a store that is older than its log.
  */
 public final class StoreCommits {
+    /**
+     * Each start skips this many commit numbers. The log does not name the commits of purges, and files with such a commit
+     * must not pass for newer ones if they return after a start without them.
+     */
+    private static final long SKIPPED_COMMIT_COUNT = 1L << 32;
+
     private final RecordStore store;
     private final Durability durability;
     private StoreCommit lastCommit = StoreCommit.getDefaultInstance();
@@ -25,9 +31,14 @@ public final class StoreCommits {
 
     /** Marks the store as damaged if it lacks the last commit of a log that starts at {@code firstPosition}. */
     public void finishReplay(long firstPosition) {
-        store.requireCommitNumber(lastCommit.getCommitNumber(), lastCommit.getHighestCommitNumber());
+        long highestCommitNumber =
+                Math.max(lastCommit.getHighestCommitNumber(), store.getCommitNumber()) + SKIPPED_COMMIT_COUNT;
+        store.requireCommitNumber(lastCommit.getCommitNumber(), highestCommitNumber);
         coversLogStart = lastCommit.getLogPosition() >= firstPosition;
-        lastCommit = lastCommit.toBuilder().setLogPosition(firstPosition).build();
+        lastCommit = lastCommit.toBuilder()
+                .setHighestCommitNumber(highestCommitNumber)
+                .setLogPosition(firstPosition)
+                .build();
     }
 
     /**

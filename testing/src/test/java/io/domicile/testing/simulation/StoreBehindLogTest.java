@@ -75,6 +75,33 @@ class StoreBehindLogTest {
     }
 
     @Test
+    void storeWithUnloggedCommitsIsDistrustedWhenItReturns() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            SimulatedShard shard = node.findShard(0);
+            for (int index = 0; index < 30; index++) {
+                script.write(EU, "key", "old" + index);
+                // Like a purge, this commits the store without a record in the log.
+                shard.execute(() -> shard.store.checkpoint(() -> {}));
+                script.runForMillis(500);
+            }
+            Snapshot earlier = takeSnapshot(node);
+            restoreSnapshot(node, earlier.replaceFiles(STORE_FILES, Snapshot.EMPTY));
+            node.shardSettings = FaultScript.createCheckpointingSettings();
+            node.release();
+            script.waitUntilSettled();
+            writeAndCheckpoint(script, "new");
+
+            restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, earlier));
+            node.release();
+            script.runForMillis(100);
+            script.waitUntilSettled();
+
+            assertThat(script.read(EU, "key")).startsWith("new");
+        });
+    }
+
+    @Test
     void completeStoreStaysTrusted() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode node = script.getNode(EU, 0);
