@@ -1,6 +1,7 @@
 # A disk that was lost during the bootstrap blocked the remaining partitions
 
 **Found by** the simulator: seed 339 at commit `66ef1ce2` with the change of `1f49d3b6`, and seed 60502 at `eae34b58`.
+Seed 19609 there ends in the same state: a witness knows the replaced disk, and no node of the jurisdiction has a membership.
 
 **Symptom.** A new jurisdiction had founded one of three partitions when one disk was replaced, or restored to its empty state. The other two
 partitions were never founded, and `region recover` found no replica of them.

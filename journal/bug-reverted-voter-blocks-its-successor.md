@@ -1,6 +1,6 @@
 # A voter of a reverted replica move blocks the next move to its node
 
-**Found by** the simulator: seed 15901 at commit `eae34b58`.
+**Found by** the simulator: seeds 15901 and 24121 at commit `eae34b58`.
 
 **Symptom.** A replica move, the drains behind it and a customer's aborted move never finished.
 

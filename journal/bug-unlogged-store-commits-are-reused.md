@@ -11,6 +11,7 @@ was high enough. This was inferred from the seed's trace, and confirmed by the d
 
 **Fix.** Each start skips 2^32 commit numbers and logs that. Logging after each purge would leave a window for a crash.
 
-**Test.** `StoreBehindLogTest.storeWithUnloggedCommitsIsDistrustedWhenItReturns`.
+**Test.** `StoreBehindLogTest.storeWithUnloggedCommitsIsDistrustedWhenItReturns`. `storeStaysTrustedAfterPowerLossesAtStartsAndFirstCommits` and the
+upgrade tests show that healthy stores stay trusted: the skip changes only future numbers, and the log still names only durable commits.
 
 **Cost.** Up to a few bytes per logged commit.

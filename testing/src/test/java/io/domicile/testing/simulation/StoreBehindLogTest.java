@@ -117,6 +117,23 @@ class StoreBehindLogTest {
     }
 
     @Test
+    void storeStaysTrustedAfterPowerLossesAtStartsAndFirstCommits() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            for (int delayMillis = 0; delayMillis < 10; delayMillis++) {
+                restartAndRequireTrust(script, node);
+                script.runForMillis(delayMillis);
+                restartAndRequireTrust(script, node);
+                long commitNumber = node.findShard(0).store.getCommitNumber();
+                script.write(EU, "key", "new" + FILLER);
+                script.waitUntil(() -> node.findShard(0).store.getCommitNumber() > commitNumber);
+                script.runForMillis(delayMillis);
+            }
+            restartAndRequireTrust(script, node);
+        });
+    }
+
+    @Test
     void missingStoreFilesAreDistrustedWhenTheyReturn() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode node = script.getNode(EU, 0);
@@ -246,6 +263,14 @@ class StoreBehindLogTest {
             } while (scheduler.runNextEvent());
         }
         return disk;
+    }
+
+    private static void restartAndRequireTrust(FaultScript script, SimulatedNode node) {
+        node.holdDown(true);
+        node.release();
+        script.waitUntil(node::isRunning);
+        assertThat(node.findShard(0).store.isDamaged()).isFalse();
+        assertThat(script.listGroups(node)).isNotEmpty().noneMatch(GroupStatus::getRecovering);
     }
 
     private static void writeAndCheckpoint(FaultScript script, String valuePrefix) {
