@@ -89,3 +89,17 @@ Each change had passed a few hundred seeds. That was too few for the bugs betwee
 | `079bc93` | 100,000 | A move lost acknowledged writes. Two more were errors of the checkers, which were corrected. |
 | `e015379` | Another 100,000 | A move was too slow. |
 | `be3a0f7` | 1 to 100,000 | None. All 48 planted bugs are revealed. |
+
+## Two errors of the simulator around recoveries
+
+Seeds 7,001 to about 28,000 at `eae34b58` had seven failures. Four were bugs of the product. The others, and seed 70605, were not:
+
+- **Seed 28222 (`RECOVERY`).** A leader read a committed departure for a `start_move`, and asked the destination over a slow border. It lost its quorum
+  half a second later, and answered 106 ms after the disaster. It had read nothing after the loss, and the answer was true. The check now accepts
+  a committed move in the answer to a `start_move` that arrived before the loss, and nothing else.
+- **Seeds 21093, 27967 and 70605 (`LIVENESS`).** A recovery without lost writes made the disk of a removed node a holder again. In the first, an outdated
+  replica lacked its release. In the second, the removal committed between the order and its start. Moves then wait for `disk retire`, as the runbook says,
+  but the simulated operator did that only after a disaster. It now also retires a removed node's disk if an order has named it as lost or as a former host.
+  `RemovedNodeRecoveryTest` fails without that.
+
+Dropping such a disk from the order was rejected on paper: a release covers one partition, and the reports do not tell a drained node from one removed as dead.

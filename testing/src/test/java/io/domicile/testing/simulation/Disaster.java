@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReplicaReport;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -70,6 +71,7 @@ final class Disaster {
     private boolean hasLostState;
     private boolean isPast;
     private boolean awaitsOperator;
+    private long lossMillis;
 
     private Disaster(Cluster cluster, List<Customer> customers, int jurisdiction, SplittableRandom random) {
         this.cluster = cluster;
@@ -311,6 +313,7 @@ final class Disaster {
         hasLostState = true;
         Runnable endLoss = cluster.monitor.acceptDataLoss(jurisdiction);
         awaitsOperator = true;
+        lossMillis = events.getNowMillis();
         cluster.monitor.addResponseListener(this::checkResponse);
         events.scheduleMillis(random.nextInt(MAX_OPERATOR_DELAY_MILLIS), () -> {
             awaitsOperator = false;
@@ -336,10 +339,16 @@ final class Disaster {
         cluster.monitor.gaps.beginLoss(jurisdiction, storedSequences, loggedChanges);
     }
 
-    private void checkResponse(Machine machine, Response response) {
+    private void checkResponse(Machine machine, Request request, long arrivalMillis, Response response) {
+        // A leader that has read a committed departure asks the destination before it answers, and needs no quorum for
+        // that.
+        boolean reportsEarlierDeparture = request.hasStartMove()
+                && arrivalMillis < lossMillis
+                && TrackedMove.isCommitted(response.getMove().getState());
         require(
                 !awaitsOperator
                         || machine.jurisdiction != jurisdiction
+                        || reportsEarlierDeparture
                         || !(response.hasTransaction() || response.hasScan() || response.hasMove()),
                 Invariant.RECOVERY,
                 () -> machine + " serves without an operator's order, after two regions lost state");

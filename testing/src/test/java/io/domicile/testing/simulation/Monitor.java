@@ -21,12 +21,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The checks that run as events happen. It sees all machines at once, which no part of the product does. */
 final class Monitor {
+    interface ResponseListener {
+        void observeResponse(Machine machine, Request request, long arrivalMillis, Response response);
+    }
+
     /** The bits of one jurisdiction in a mask of all nine regions. */
     private static final int REGION_BITS = 0b111;
 
@@ -48,7 +51,7 @@ final class Monitor {
     private final Map<Digest, PlacementTracker> trackersByDigest = new HashMap<>();
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
-    private final List<BiConsumer<Machine, Response>> responseListeners = new ArrayList<>();
+    private final List<ResponseListener> responseListeners = new ArrayList<>();
     private final Set<Integer> jurisdictionsWithGaps = new HashSet<>();
 
     Monitor(Environment environment, List<Customer> customers) {
@@ -97,7 +100,7 @@ final class Monitor {
                 .toList();
     }
 
-    void addResponseListener(BiConsumer<Machine, Response> listener) {
+    void addResponseListener(ResponseListener listener) {
         responseListeners.add(listener);
     }
 
@@ -144,8 +147,8 @@ final class Monitor {
     }
 
     /** Checks a response at the moment at which a shard gives it. */
-    void checkResponse(Machine machine, Request request, Response response) {
-        responseListeners.forEach(listener -> listener.accept(machine, response));
+    void checkResponse(Machine machine, Request request, long arrivalMillis, Response response) {
+        responseListeners.forEach(listener -> listener.observeResponse(machine, request, arrivalMillis, response));
         if (response.hasTransaction()) {
             for (Operation operation : request.getTransaction().getOperationsList()) {
                 Markers.visitWriteNumbers(

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -11,9 +12,12 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Runs {@code region recover} in one jurisdiction whenever it is needed, and repeats a run that fails. */
 final class RecoveryOperator {
@@ -42,6 +46,9 @@ final class RecoveryOperator {
     private boolean isStarted;
     private boolean isStopped;
     private Runnable recoveryListener = () -> {};
+
+    /** The disks outside the map that an order has added to the holder sets. */
+    private final Set<Device> unlistedDevices = new HashSet<>();
 
     RecoveryOperator(Cluster cluster, int jurisdiction) {
         this.cluster = cluster;
@@ -116,6 +123,10 @@ final class RecoveryOperator {
             // commit the removal of a dead node that was started for it.
             owner.listDevices().forEach(device -> device.retired = true);
         }
+        if (!cluster.nodes.contains(owner)) {
+            // The runbook retires these after any recovery, also one that has lost no write.
+            owner.listDevices().stream().filter(unlistedDevices::contains).forEach(device -> device.retired = true);
+        }
         if (holder.getDiskId() > 0) {
             return owner.listDevices().stream()
                     .anyMatch(device -> device.retired && device.diskId == holder.getDiskId());
@@ -133,6 +144,17 @@ final class RecoveryOperator {
             }
         }
         return areAllDestroyed;
+    }
+
+    private void recordUnlistedDevices(ForcedRebuild order) {
+        int unlistedId = MapRanges.getUnlistedReplicaId(order.getIncarnation());
+        Stream<Holder> formerHosts = order.getPlansList().stream()
+                .flatMap(plan -> plan.getHoldersList().stream())
+                .filter(holder -> holder.getReplicaId() == unlistedId);
+        Stream.concat(order.getLostDisksList().stream(), formerHosts)
+                .flatMap(holder -> cluster.getNode(holder.getNodeId()).listDevices().stream()
+                        .filter(device -> device.diskId == holder.getDiskId()))
+                .forEach(unlistedDevices::add);
     }
 
     /** A learner must recover without the destroyed node. */
@@ -204,6 +226,7 @@ final class RecoveryOperator {
                         TraceLevel.EVENTS,
                         () -> "RECOVER " + Scenario.JURISDICTIONS.get(jurisdiction) + ": "
                                 + TraceText.describeMessage(order));
+                recordUnlistedDevices(order);
                 nodes.forEach(node -> sendOrder(node, order));
             }
         } catch (RecoveryProcedure.BlockedException e) {

@@ -229,6 +229,7 @@ final class SimulatedShard implements Network {
         // The catalog agents never stop, so a count of their requests would rarely be 0 on all nodes at once.
         int countedRequests = Requests.getDigest(request).isCatalog() ? 0 : 1;
         unansweredCount += countedRequests;
+        long arrivalMillis = cluster.environment.events.getNowMillis();
         Consumer<Response> leaderCheck =
                 cluster.monitor.leaders.createResponseCheck(cluster.scenario.topology(), machine, request);
         shard.receiveRequest(view, view.isForCatalog() ? Role.NODE : Role.ADMIN, encoded -> {
@@ -240,7 +241,7 @@ final class SimulatedShard implements Network {
             answered[0] = true;
             unansweredCount -= countedRequests;
             leaderCheck.accept(response);
-            cluster.monitor.checkResponse(machine, request, response);
+            cluster.monitor.checkResponse(machine, request, arrivalMillis, response);
             responder.accept(response);
         });
     }
