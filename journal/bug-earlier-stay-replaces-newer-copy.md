@@ -1,14 +1,21 @@
 # Two recoveries served an earlier stay and erased a newer copy
 
-**Found by** a model that tested the fixes of recovery, on real processes (6 of 6 customers). **Open; no fix has been tried.**
+**Found by** a model that tested the fixes of recovery, on real processes (6 of 6 customers).
 
 **Symptom.** A is copied, a customer moves to B and is written, and B is copied. The customer moves to C and back to A. A and B are
-restored and recovered together. A serves the state before the write, B erases its newer copy, and neither command lists the customer.
+restored and recovered together. A served the state before the write, B erased its newer copy, and neither command listed the customer.
 
-**Cause.** C's hint makes A the newest location. `LastCopy.isHomeWithoutRecords` accepts a copy of any generation there, so B does not wait.
-`CustomerResolver.keep` serves A's copy although B's record has `hasRestoredCopyAfter`.
+**Cause.** C's hint makes A the newest location. `LastCopy.isHomeWithoutRecords` accepted a copy of any age there, so B did not wait.
+`CustomerResolver.keep` served A's copy although B's record showed a newer one.
 
-**Proposed fix.** B waits while A has not reconciled and A's own location precedes B's generation. A then marks the customer as lost, and B
-claims it. Generations alone do not order the copies: a claimed or earlier recovered copy keeps its old one, and can have newer writes.
+**Fix.** B waits while A has an older copy and has not reconciled the customer. A marks the customer as lost if its own header precedes the
+newest location and a recovering jurisdiction has a newer copy. B then claims it, and lists the undone move.
 
-**Test.** `EarlierStayRecoveryTest`, expected to fail.
+Copies were ordered by generation, which lost writes in a second way: a claimed copy keeps its old generation, so an earlier stay
+elsewhere outranked the writes after the claim. They are now ordered by version, which travels with the customer and which each recovery
+raises. The generation breaks a tie.
+
+**Tests.** In `EarlierStayRecoveryTest`: `newerRestoredCopyIsServedAfterReturnThroughThirdJurisdiction`,
+`newerRestoredCopyWaitsForHomeThatReportsEarlierStay` and `claimedCopyWithLaterWriteOutranksHigherGeneration`. Each failed before the fix.
+
+**Cost.** The customer is served in B, so the operator must move it again. A still serves its earlier stay if B is restored only after A's recovery.

@@ -176,7 +176,7 @@ final class CustomerResolver {
         settleArrivals();
         Outcome outcome = Outcome.UNCHANGED;
         if (isHere && !placement.getErased()) {
-            outcome = wasErased ? erase() : keep();
+            outcome = wasErased ? erase() : keep(hasSupersededCopy(location));
         } else if (location != null && !placement.getErased()) {
             outcome = depart(location);
         }
@@ -358,13 +358,26 @@ final class CustomerResolver {
                                 && record.location().attempt() >= source.getAttempt());
     }
 
-    private Outcome keep() {
+    /**
+     * Returns whether the records here are from before the arrival at {@code location}, and a recovering jurisdiction has
+     * newer ones. That jurisdiction waits, and claims the customer once it is marked as lost here.
+     */
+    private boolean hasSupersededCopy(@Nullable Location location) {
+        Location local = Location.deduce(previous, jurisdiction);
+        return location != null
+                && local != null
+                && local.attempt() < location.attempt()
+                && records.stream().anyMatch(record -> record.hasRestoredCopyAfter(previous));
+    }
+
+    private Outcome keep(boolean discardsRecords) {
         Outcome outcome = Outcome.UNCHANGED;
-        if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
-            outcome = Outcome.ARRIVED;
-        } else if (!Customers.isResident(previous)) {
+        boolean isPrepared = placement.getResidence() == Residence.RESIDENCE_PREPARED;
+        if (discardsRecords || !(isPrepared || Customers.isResident(previous))) {
             outcome = Outcome.LOST;
             removeRecords(previous.getGeneration() + (placement.getLost() ? 0 : 1));
+        } else if (isPrepared) {
+            outcome = Outcome.ARRIVED;
         }
         placement
                 .setResidence(outcome == Outcome.LOST ? Residence.RESIDENCE_ABSENT : Residence.RESIDENCE_RESIDENT)
@@ -384,7 +397,7 @@ final class CustomerResolver {
     }
 
     private Outcome erase() {
-        keep();
+        keep(false);
         int attempt = placement.getAttempt() + 1;
         Move erasure = Move.newBuilder()
                 .setAttempt(attempt)

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
@@ -48,9 +49,19 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
                 || summary.getResidence() == Residence.RESIDENCE_FROZEN;
     }
 
-    /** Returns whether this jurisdiction is recovering, and has complete records from an arrival after {@code generation}. */
-    boolean hasRestoredCopyAfter(int generation) {
-        return summary.getReconciling() && summary.getGeneration() > generation && hasCompleteCopy();
+    /** Returns whether this jurisdiction is recovering, and has complete records that are newer than those of {@code header}. */
+    boolean hasRestoredCopyAfter(CustomerHeader header) {
+        return summary.getReconciling() && hasCompleteCopy() && compareCopy(header) > 0;
+    }
+
+    /**
+     * Returns a positive value if the records here are newer than those of {@code header}. The version comes first, because
+     * a copy that a recovery has kept retains its generation, and can get later writes.
+     */
+    int compareCopy(CustomerHeader header) {
+        return summary.getVersion() != header.getVersion()
+                ? Long.compare(summary.getVersion(), header.getVersion())
+                : Integer.compare(summary.getGeneration(), header.getGeneration());
     }
 
     /** Returns whether the customer is lost here, and no move of it is known. It may have arrived in the lost history. */

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Restored records that are the customer's last copy if its home after {@code newestAttempt} has lost it. */
-record LastCopy(int newestAttempt, List<ForeignRecord> records) {
+record LastCopy(CustomerHeader header, int newestAttempt, List<ForeignRecord> records) {
     /** Returns null unless {@code header} has a complete copy, and no other recovering jurisdiction has a newer one. */
     static @Nullable LastCopy findCandidate(String jurisdiction, CustomerHeader header, List<ForeignRecord> records) {
         Location local = Location.deduce(header, jurisdiction);
@@ -15,10 +15,11 @@ record LastCopy(int newestAttempt, List<ForeignRecord> records) {
                 Customers.isResident(header) || header.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED;
         if (local == null
                 || !hasCompleteCopy
-                || records.stream().anyMatch(record -> record.hasRestoredCopyAfter(header.getGeneration()))) {
+                || records.stream().anyMatch(record -> record.hasRestoredCopyAfter(header))) {
             return null;
         }
         return new LastCopy(
+                header,
                 records.stream().mapToInt(record -> record.location().attempt()).reduce(local.attempt(), Math::max),
                 records);
     }
@@ -33,10 +34,13 @@ record LastCopy(int newestAttempt, List<ForeignRecord> records) {
                 .orElse(null);
     }
 
-    /** Returns whether {@code jurisdiction} is the newest home, and reports no complete copy. */
+    /** Returns whether {@code jurisdiction} is the newest home, and reports no complete copy that is as new as this one. */
     boolean isHomeWithoutRecords(String jurisdiction) {
         return records.stream().anyMatch(record -> record.location().equals(new Location(newestAttempt, jurisdiction)))
                 && records.stream()
-                        .noneMatch(record -> record.jurisdiction().equals(jurisdiction) && record.hasCompleteCopy());
+                        .noneMatch(record -> record.jurisdiction().equals(jurisdiction)
+                                && record.hasCompleteCopy()
+                                && (record.compareCopy(header) >= 0
+                                        || record.location().attempt() == newestAttempt));
     }
 }

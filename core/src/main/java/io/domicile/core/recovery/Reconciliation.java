@@ -97,6 +97,12 @@ final class Reconciliation {
 
     private Set<MoveId> earlierUnclaimedArrivals = Set.of();
 
+    /** The customers that are marked as lost and not reported yet, because another recovery can still claim them. */
+    private final NavigableSet<Digest> claimableLosses = new TreeSet<>();
+
+    /** The jurisdictions that had not reconciled all of {@link #claimableLosses} at their last answer. */
+    private List<String> possibleClaimants = List.of();
+
     Reconciliation(
             LocalShard localShard,
             ShardSettings settings,
@@ -146,7 +152,7 @@ final class Reconciliation {
     }
 
     List<String> listAwaitedJurisdictions() {
-        return page == null ? List.of() : page.listAwaitedJurisdictions();
+        return page == null || !possibleClaimants.isEmpty() ? possibleClaimants : page.listAwaitedJurisdictions();
     }
 
     void receiveReply(String jurisdiction, InventoryReply reply) {
@@ -200,6 +206,8 @@ final class Reconciliation {
         }
         if (!hasAllCustomers) {
             collectCustomers();
+        } else if (cursor == null && !claimableLosses.isEmpty()) {
+            reportUnclaimedLosses();
         } else if (cursor == null) {
             finish();
         } else if (erasures != null && health.hasCapacity() && !health.isBacklogged()) {
@@ -389,7 +397,8 @@ final class Reconciliation {
         }
         boolean wasErasedAbroad = isKnown && !erasingJurisdictions.isEmpty();
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
-        if (outcome == CustomerResolver.Outcome.DEPARTED) {
+        if (outcome == CustomerResolver.Outcome.DEPARTED
+                || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header))) {
             CreationResults.recordRecoveredSummary(
                     customers.getStore(), digest, localShard.getJurisdiction().name(), change);
         }
@@ -411,7 +420,12 @@ final class Reconciliation {
                 .addAllErasingJurisdictions(erasingJurisdictions);
         proposeChange(change.build());
         undoneMoves.checkReconciledHeader(digest, change.getHeader(), records);
-        reportOutcome(digest, change.getHeader(), outcome);
+        if (outcome == CustomerResolver.Outcome.LOST
+                && !complete.listUnreconciledJurisdictions(digest).isEmpty()) {
+            claimableLosses.add(digest);
+        } else {
+            reportOutcome(digest, change.getHeader(), outcome);
+        }
     }
 
     private void proposeChange(Change change) {
@@ -428,6 +442,32 @@ final class Reconciliation {
                 lossListener.accept((attempt == 0 ? digest : new MoveId(digest, attempt)).toString());
             }
             case UNCHANGED -> {}
+        }
+    }
+
+    /** Reports {@link #claimableLosses} once every other recovery has passed them. This group grants claims meanwhile. */
+    private void reportUnclaimedLosses() {
+        Digest last = claimableLosses.last();
+        if (page == null) {
+            page = new InventoryPage(localShard, clock, random, border, last, last);
+        }
+        page.sendDueQueries();
+        if (!page.isComplete()) {
+            return;
+        }
+        possibleClaimants = page.listUnreconciledJurisdictions(last);
+        page = null;
+        if (possibleClaimants.isEmpty()) {
+            // A step reads at most as many headers as one page has.
+            for (int count = InventoryResponder.getPageSize(settings);
+                    count > 0 && !claimableLosses.isEmpty();
+                    count--) {
+                Digest digest = claimableLosses.removeFirst();
+                CustomerHeader header = customers.getHeader(digest);
+                if (header.getPlacement().getLost()) {
+                    reportOutcome(digest, header, CustomerResolver.Outcome.LOST);
+                }
+            }
         }
     }
 

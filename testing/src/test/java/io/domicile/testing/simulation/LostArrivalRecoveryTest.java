@@ -30,7 +30,7 @@ class LostArrivalRecoveryTest {
 
             recoverFromSnapshots(script, EU, snapshots);
 
-            assertThat(listUndoneMoves(script)).containsOnly(moveId.toString());
+            assertThat(listUndoneMoves(script, EU)).containsOnly(moveId.toString());
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
@@ -97,7 +97,7 @@ class LostArrivalRecoveryTest {
             assertThat(getHint(script, US)).isEqualTo("eu");
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers).isEmpty();
-            assertThat(listUndoneMoves(script)).containsOnly(new MoveId(script.customer.digest(), 2).toString());
+            assertThat(listUndoneMoves(script, EU)).containsOnly(new MoveId(script.customer.digest(), 2).toString());
             checkErasureWaitsFor(script, EU, script.getNode(BR, 2)::release);
         });
     }
@@ -287,7 +287,7 @@ class LostArrivalRecoveryTest {
         }
     }
 
-    private static MoveId moveAndLoseArrival(FaultScript script, int source) {
+    static MoveId moveAndLoseArrival(FaultScript script, int source) {
         List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, US);
         int attempt = script.startMove(source, US);
         script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
@@ -296,18 +296,17 @@ class LostArrivalRecoveryTest {
         return new MoveId(script.customer.digest(), attempt);
     }
 
-    private static void recoverFromSnapshots(
-            FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {
+    static void recoverFromSnapshots(FaultScript script, int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {
         script.recoverJurisdiction(jurisdiction, restoreSnapshots(script, jurisdiction, snapshots, true));
     }
 
-    private static List<String> listUndoneMoves(FaultScript script) {
-        return script.cluster.getRecoveryOperator(EU).listReports().stream()
+    static List<String> listUndoneMoves(FaultScript script, int jurisdiction) {
+        return script.cluster.getRecoveryOperator(jurisdiction).listReports().stream()
                 .flatMap(report -> report.status().getRecovery().getUndoneMovesList().stream())
                 .toList();
     }
 
-    private static String getHint(FaultScript script, int jurisdiction) {
+    static String getHint(FaultScript script, int jurisdiction) {
         return script.call(jurisdiction, script.createGet("key")).getFailure().getHintJurisdiction();
     }
 }
