@@ -210,6 +210,16 @@ class TrustMarkerTest {
     @ParameterizedTest
     @ValueSource(strings = {"true", "chmod -R go-rwx data", "find data -exec touch {} +", "cp -al data links"})
     void changeOfMetadataReplacesNeitherIdleNorUsedStore(String command) throws Exception {
+        runShell("touch data && " + command);
+        assertFullyTrusted();
+
+        changeStoreAfterBackup("touch $STORE/segment-1 && sleep 0.02 && " + command);
+        assertFullyTrusted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "chmod -R go-rwx data", "find data -exec touch {} +", "cp -al data links"})
+    void changeOfMetadataBeforeUpgradeReplacesNeitherIdleNorUsedStore(String command) throws Exception {
         writeLogOfFormat4();
         runShell("touch data && " + command);
         assertFullyTrusted();
@@ -220,6 +230,17 @@ class TrustMarkerTest {
 
     @Test
     void storeOfCopyThatHasRecoveredIsNotReplaced() throws Exception {
+        changeStoreAfterBackup("mv data original && cp -a original data");
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            assertThat(directory.isUntrusted()).isTrue();
+            directory.markTrusted();
+        }
+
+        assertFullyTrusted();
+    }
+
+    @Test
+    void storeOfCopyThatHasRecoveredIsUpgraded() throws Exception {
         changeStoreAfterBackup("mv data original && cp -a original data");
         try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
             assertThat(directory.isUntrusted()).isTrue();
