@@ -27,9 +27,12 @@ The contents give no better evidence. We read these candidates in the released c
 
 **Cost.** After a copy, `chown` or `touch` of a store between the stop and the upgrade, the node can need one command before it starts.
 
-**Open.** A restore of the store alone over the same files is still trusted if `chown -R` or `chmod -R` of the whole directory follows it, or if it
-neither preserves times nor includes the file `present`. The times then equal those of a healthy node.
-`TrustMarkerTest.restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata` is expected to fail.
+## A later `chmod -R` hid the restore
+
+**Symptom.** A restore of the store alone over the same files was still trusted if `chown -R` or `chmod -R` of the whole directory followed it, or if it
+neither preserved times nor included the file `present`. On real processes, 10 of 10 quorum reads returned an overwritten value.
+
+**Cause.** The check exempted a change that also reached the log, and a manifest that was written last, because a healthy node can have the same file times.
 
 A second attempt, on paper, found no complete fix:
 
@@ -38,3 +41,18 @@ A second attempt, on paper, found no complete fix:
 - Segments that the restored manifest lacks also remain after a crash, and need not exist after a restore.
 - A log that was truncated long after the store's last commit is normal for an idle shard.
 - Refusing the upgrade after every `chmod -R` covers only the first case. A container that runs `chown -R` before each start could then never upgrade.
+
+A third attempt looked at the steady clock's ranges, which name the newest reading in a stored header. They omit the changes that the shard itself proposed.
+Comparing the store's last commit with the time of the log's first mark misses a backup that was taken between a mark and its partial checkpoint.
+
+**Fix.** The two states are equal, so both are refused: any change of the store after the last log write and the last renewal of the trust marker.
+A stream that was never truncated and has no merge is exempt, because its replay repairs an older store (`LogCoverage`). The `touch` command now includes
+the label, whose modification time a later `chown` keeps. It counts only until the earlier release writes to the log again.
+
+Release 0.1.0 renewed no marker, and its cleaner can commit last. That ends with the deletion of a segment, whereas a copy ends with a write or creates the manifests anew.
+
+**Tests.** In `TrustMarkerTest`: `restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata`, whose log is now truncated, as the loss requires;
+`restoreWithoutFileTimesAndStoreMarkerIsRecognized` and `confirmation*`. Also `LogCoverageTest`.
+
+**Cost.** The upgrade needs the `touch` command after `chown -R`, `chmod -R` or `cp -al` of a stopped node, and after a crash between a commit of the store and
+the next log write. The disk stays trusted.

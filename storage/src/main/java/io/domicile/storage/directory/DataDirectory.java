@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.PathChecks;
+import io.domicile.storage.wal.LogCoverage;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
@@ -343,21 +345,31 @@ public final class DataDirectory implements AutoCloseable {
     /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
     private static void requireUnchangedStores(Path directory, DiskLabel label, TrustMarker marker) throws IOException {
         for (LogDirectory log : label.listLogDirectories(directory)) {
-            // Reading runs no background work, so neither callback is used.
-            if (!PathChecks.isPresent(log.path())
-                    || !SharedLog.hasEarlierFormat(
-                            new FileDisk(log.path(), Runnable::run, _ -> {}), LogSettings.DEFAULT)) {
+            if (!PathChecks.isPresent(log.path())) {
                 continue;
             }
+            // Reading runs no background work, so neither callback is used.
+            FileDisk logDisk = new FileDisk(log.path(), Runnable::run, _ -> {});
+            if (!SharedLog.hasEarlierFormat(logDisk, LogSettings.DEFAULT)) {
+                continue;
+            }
+            FileTime renewalTime = marker.readRenewalTime();
+            boolean isConfirmed = StoreFileTimes.isConfirmed(directory.resolve(LABEL_NAME), log.path());
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
                 Path store = getStoreDirectory(directory, index);
                 // An election verifies only the log, and a backup of a running node can have an older store.
-                if (StoreFileTimes.mayBeRestored(store, log.path(), marker.readRenewalTime())
-                        || (marker.isInconclusive() && StoreFileTimes.hasChangedManifest(store, log.path()))) {
-                    throw new DataDirectoryException(
-                            "Cannot upgrade " + store + ": it has changed after the last write to its log."
-                                    + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
-                                    + " run 'touch -c " + directory + "/shard-*/log/manifest-*' and start again");
+                boolean needsConfirmation =
+                        (marker.isInconclusive() && StoreFileTimes.hasChangedManifest(store, log.path()))
+                                || (StoreFileTimes.isChangedAfterStop(store, log.path(), renewalTime)
+                                        && LogCoverage.dependsOnStore(
+                                                logDisk, LogSettings.DEFAULT, index - log.firstShardIndex()));
+                if (StoreFileTimes.mayBeRestored(store, log.path(), renewalTime)
+                        || (needsConfirmation && !isConfirmed)) {
+                    throw new DataDirectoryException("Cannot upgrade " + store
+                            + ": it has changed after the last write to its log."
+                            + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
+                            + " run 'touch -c " + directory + "/shard-*/log/manifest-* " + directory + "/" + LABEL_NAME
+                            + "' and start again");
                 }
             }
         }

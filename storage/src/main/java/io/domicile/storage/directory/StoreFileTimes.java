@@ -60,6 +60,44 @@ final class StoreFileTimes {
         return false;
     }
 
+    /**
+     * Returns whether the store has changed after the node's last recorded activity. That holds after any restore, whatever
+     * followed it, and after {@code chmod -R} too.
+     */
+    static boolean isChangedAfterStop(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
+        FileTime stopTime = Collections.max(List.of(renewalTime, readLastWriteTime(logDirectory, "")));
+        FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
+        if (isAfter(readChangeTime(storeDirectory), Collections.max(List.of(stopTime, directoryTime)))) {
+            return true;
+        }
+        // Release 0.1.0 renewed no marker, and its cleaner can have committed and deleted a segment long after
+        // stopTime.
+        boolean mayBeCleaned =
+                renewalTime.toMillis() == 0 && !isAfter(readLastWriteTime(storeDirectory, ""), directoryTime);
+        List<Path> manifests = TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX);
+        for (Path manifest : manifests) {
+            FileTime changeTime = readChangeTime(manifest);
+            boolean isWrittenInPlace = changeTime.equals(Files.getLastModifiedTime(manifest))
+                    && !(hasBirthTimes(logDirectory) && isAfter(readBirthTime(manifest), stopTime));
+            // An open uses the newer copy, so one that no tool has changed is enough.
+            if (!isAfter(changeTime, stopTime) || (mayBeCleaned && isWrittenInPlace)) {
+                return false;
+            }
+        }
+        return !manifests.isEmpty();
+    }
+
+    /** Returns whether an operator has touched {@code label} since the node ran. A later {@code chown} does not undo that. */
+    static boolean isConfirmed(Path label, Path logDirectory) throws IOException {
+        return !isAfter(readLastWriteTime(logDirectory, ""), Files.getLastModifiedTime(label));
+    }
+
+    private static boolean hasBirthTimes(Path logDirectory) throws IOException {
+        Path logManifest =
+                TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX).getFirst();
+        return isAfter(Files.getLastModifiedTime(logManifest), readBirthTime(logManifest));
+    }
+
     private static FileTime readChangeTime(Path path) throws IOException {
         return (FileTime) Files.getAttribute(path, "unix:ctime");
     }
@@ -93,9 +131,7 @@ final class StoreFileTimes {
     /** A node creates no file with an earlier modification time, and no marker after its log. A later {@code chmod} hides neither. */
     private static boolean hasCopiedFile(Path storeDirectory, Path logDirectory) throws IOException {
         FileTime logTime = readLastWriteTime(logDirectory, "");
-        Path logManifest =
-                TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX).getFirst();
-        boolean hasBirthTimes = isAfter(Files.getLastModifiedTime(logManifest), readBirthTime(logManifest));
+        boolean hasBirthTimes = hasBirthTimes(logDirectory);
         for (Path file : TrustMarker.listEntries(storeDirectory, "")) {
             FileTime birthTime = readBirthTime(file);
             if (isAfter(birthTime, logTime)

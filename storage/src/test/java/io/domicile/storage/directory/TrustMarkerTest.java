@@ -2,6 +2,7 @@ package io.domicile.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.domicile.storage.directory.DataDirectory.Stamp;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -199,12 +199,86 @@ class TrustMarkerTest {
                 .isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "The file times equal those after chmod alone", withExceptions = AssertionError.class)
-    void restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata() throws Exception {
-        changeStoreBeforeUpgrade("cp -a backup/. $STORE && chmod -R go-rwx data");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -a backup/. $STORE && chmod -R go-rwx data",
+                "cp backup/* $STORE && chmod -R go-rwx data",
+                "cp -a backup/. $STORE && find data -type f -exec chmod 600 {} +",
+                "rm -r $STORE && mv backup $STORE && chmod -R go-rwx data",
+                "rm $STORE/*-* && touch -r backup $STORE && chmod -R go-rwx data"
+            })
+    void restoreOverStoreFilesIsRecognizedAfterChangeOfAllMetadata(String command) throws Exception {
+        changeStoreOfTruncatedLog(command);
 
         assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, cp backup/*-* $STORE",
+        "true, cp backup/*-* $STORE",
+        "true, cp backup/*-* . && mv manifest-* segment-* $STORE"
+    })
+    void restoreWithoutFileTimesAndStoreMarkerIsRecognized(boolean hasLegacyMarker, String command) throws Exception {
+        if (hasLegacyMarker) {
+            writeLegacyMarker();
+        }
+        changeStoreOfTruncatedLog(command);
+
+        assertUpgradeIsRefused();
+    }
+
+    /** The command of the message is needed once, although a container can change the metadata before each start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmationSurvivesNextChangeOfMetadata(boolean hasLegacyMarker) throws Exception {
+        if (hasLegacyMarker) {
+            writeLegacyMarker();
+        }
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+
+        runCommandOfRefusal();
+        runShell("chmod -R go-rwx data");
+
+        assertThat(isUntrusted()).isFalse();
+    }
+
+    @Test
+    void confirmationEndsWhenEarlierReleaseRunsAgain() throws Exception {
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+        runCommandOfRefusal();
+
+        runShell("echo entry > data/shard-0/log/segment-1");
+        runShell("cp -a backup/. data/shard-0/store && chmod -R go-rwx data");
+
+        assertUpgradeIsRefused();
+    }
+
+    /** The last three commands stand for a crash during a commit, a commit before a stop, and a run after {@code chmod}. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "true",
+                "cp -a data copy",
+                "chmod o= data",
+                "echo newer > $STORE/manifest-a",
+                "echo newer | tee $STORE/manifest-* && cd data/trust-* && mv inode-* $(echo inode-*)0",
+                "chmod -R go-rwx data && echo entry > data/shard-0/log/segment-1"
+            })
+    void intactStoreOfTruncatedLogIsUpgraded(String command) throws Exception {
+        changeStoreOfTruncatedLog(command);
+
+        assertFullyTrusted();
+    }
+
+    @Test
+    void storeThatWasCleanedBesideLegacyMarkerIsUpgraded() throws Exception {
+        writeLegacyMarker();
+        changeStoreOfTruncatedLog("echo newer | tee $STORE/manifest-* && rm $STORE/segment-0");
+
+        assertThat(isUntrusted()).isFalse();
     }
 
     @ParameterizedTest
@@ -411,7 +485,25 @@ class TrustMarkerTest {
         runShell("STORE=data/shard-0/store && " + command);
     }
 
+    /** Like {@link #changeStoreBeforeUpgrade}, but the store has both manifests, and changes that the log has dropped. */
+    private void changeStoreOfTruncatedLog(String command) throws Exception {
+        runShell("touch data/shard-0/store/manifest-b");
+        changeStoreAfterBackup("echo new | tee $STORE/manifest-*");
+        writeLogOfFormat4(2);
+        runShell("STORE=data/shard-0/store && " + command);
+    }
+
+    private void runCommandOfRefusal() throws Exception {
+        Throwable refusal = catchThrowable(this::isUntrusted);
+        assertThat(refusal).isInstanceOf(DataDirectoryException.class);
+        runShell(refusal.getMessage().replaceFirst(".* run '(.*)' and start again", "$1"));
+    }
+
     private void writeLogOfFormat4() throws IOException {
+        writeLogOfFormat4(1);
+    }
+
+    private void writeLogOfFormat4(long startPosition) throws IOException {
         LogSettings settings = LogSettings.DEFAULT;
         ByteBuffer manifest = ByteBuffer.allocate(64)
                 .putInt(0x444D574C)
@@ -419,7 +511,9 @@ class TrustMarkerTest {
                 .putInt(settings.sectorBytes())
                 .putInt(settings.blockBytes())
                 .putInt(settings.segmentBytes())
-                .putLong(1);
+                .putLong(1)
+                .putLong(0)
+                .putLong(startPosition);
         CRC32C checksum = new CRC32C();
         checksum.update(manifest.array(), 0, 60);
         manifest.putInt(60, (int) checksum.getValue());
