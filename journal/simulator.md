@@ -90,7 +90,7 @@ Each change had passed a few hundred seeds. That was too few for the bugs betwee
 | `e015379` | Another 100,000 | A move was too slow. |
 | `be3a0f7` | 1 to 100,000 | None. All 48 planted bugs are revealed. |
 
-## Two errors of the simulator around recoveries
+## Errors of the simulator around recoveries
 
 Seeds 7,001 to about 28,000 at `eae34b58` had seven failures. Four were bugs of the product. The others, and seed 70605, were not:
 
@@ -100,6 +100,8 @@ Seeds 7,001 to about 28,000 at `eae34b58` had seven failures. Four were bugs of 
 - **Seeds 21093, 27967 and 70605 (`LIVENESS`).** A recovery without lost writes made the disk of a removed node a holder again. In the first, an outdated
   replica lacked its release. In the second, the removal committed between the order and its start. Moves then wait for `disk retire`, as the runbook says,
   but the simulated operator did that only after a disaster. It now also retires a removed node's disk if an order has named it as lost or as a former host.
-  `RemovedNodeRecoveryTest` fails without that.
+  `RemovedNodeRecoveryTest` fails without that. Seed 7110 at `cfdd77a8` is like the second.
+- **Seed 8552 at `cfdd77a8` (`LIVENESS`).** A destroyed region was started again for a recovery, which cancels its replacement. An older edit then removed
+  the one node by which the operator recognized that, so it kept asking to replace a running region. The product rightly refused. The operator now remembers the restart.
 
-Dropping such a disk from the order was rejected on paper: a release covers one partition, and the reports do not tell a drained node from one removed as dead.
+Dropping a removed node's disk from the order was rejected on paper: a release covers one partition, and the reports do not tell a drained node from one removed as dead.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** Changes the nodes of one jurisdiction at random times. Any number of changes may overlap. */
@@ -198,17 +199,23 @@ final class MembershipOperator {
         List<Machine> reserved =
                 spares.stream().filter(spare -> spare.region == region).toList();
         spares.removeAll(reserved);
+        // An earlier edit can remove the member again after its restart.
+        AtomicBoolean isObsolete = new AtomicBoolean();
         waitUntil(
                 () -> isRestarted(member)
                         || cluster.maps.getTopology().findNode(address.name()).isPresent(),
-                () -> spares.addAll(reserved));
+                () -> {
+                    spares.addAll(reserved);
+                    isObsolete.set(isRestarted(member));
+                });
         editor.addEdit(
                 "replace region " + oldName,
                 false,
-                (topology, view) ->
-                        isRestarted(member) || topology.findNode(address.name()).isPresent()
-                                ? getMap(topology)
-                                : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
+                (topology, view) -> isObsolete.get()
+                                || isRestarted(member)
+                                || topology.findNode(address.name()).isPresent()
+                        ? getMap(topology)
+                        : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
     }
 
     /** Returns whether a recovery has started the destroyed {@code node} again. */
