@@ -9,6 +9,7 @@ import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.Locator;
+import io.domicile.core.move.LostHolders;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.CachePrefill;
@@ -187,6 +188,7 @@ final class ShardComponents {
                 border,
                 moveDriver,
                 locator,
+                new LostHolders(localShard, incarnations),
                 recovery::receiveBorderMessage);
         operatorCommands = new OperatorCommands(
                 localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);

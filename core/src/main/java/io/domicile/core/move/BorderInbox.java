@@ -78,6 +78,7 @@ public final class BorderInbox {
             Border border,
             MoveDriver driver,
             Locator locator,
+            LostHolders lostHolders,
             Consumer<BorderMessage> recovery) {
         this.clock = clock;
         this.counters = counters;
@@ -87,7 +88,7 @@ public final class BorderInbox {
         this.border = border;
         this.driver = driver;
         this.locator = locator;
-        destination = new Destination(clock, counters, border);
+        destination = new Destination(clock, counters, border, lostHolders);
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
         retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);
@@ -125,7 +126,8 @@ public final class BorderInbox {
         }
         switch (message.getBodyCase()) {
             case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
-            case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY -> driver.receiveBorderReply(message);
+            case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY, RETIREMENT_REPLY ->
+                driver.receiveBorderReply(message);
             case OWNERSHIP_CLAIM -> {
                 // The owning group is either reconciling or serving.
                 recovery.accept(message);
@@ -280,6 +282,7 @@ public final class BorderInbox {
                 case DECISION -> destination.receiveDecision(customer, message);
                 case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);
                 case OWNERSHIP_CLAIM -> destination.receiveOwnershipClaim(customer, message);
+                case RETIREMENT_QUERY -> destination.receiveRetirementQuery(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }
             return true;

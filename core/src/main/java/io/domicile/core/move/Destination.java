@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.MoveDecision;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.RetirementReply;
 
 /**
  * The receiving side of a move. It never decides: it obeys the source, and answers only with what it has committed.
@@ -27,11 +28,13 @@ final class Destination {
     private final LocalClock clock;
     private final Counters counters;
     private final Border border;
+    private final LostHolders lostHolders;
 
-    Destination(LocalClock clock, Counters counters, Border border) {
+    Destination(LocalClock clock, Counters counters, Border border, LostHolders lostHolders) {
         this.clock = clock;
         this.counters = counters;
         this.border = border;
+        this.lostHolders = lostHolders;
     }
 
     void receiveDecision(OwnedCustomer customer, BorderMessage message) {
@@ -72,6 +75,13 @@ final class Destination {
             String claimant = border.getJurisdiction(message.getOriginNodeId());
             customer.propose(
                     OwnershipClaims.grantClaim(customer.createChange(), placement, claimant), Completion.IGNORE);
+        }
+    }
+
+    void receiveRetirementQuery(OwnedCustomer customer, BorderMessage message) {
+        if (!lostHolders.hasLostHolders(customer.getPartition(), customer.getGroup())) {
+            border.sendReply(
+                    message, BorderMessage.newBuilder().setRetirementReply(RetirementReply.getDefaultInstance()));
         }
     }
 

@@ -235,7 +235,7 @@ public final class MoveDriver {
         }
     }
 
-    /** Processes another jurisdiction's answer to a chunk, a decision or an erasure notice. */
+    /** Processes another jurisdiction's answer to a chunk, a decision, an erasure notice or a retirement query. */
     public void receiveBorderReply(BorderMessage reply) {
         Digest digest = Border.getDigest(reply);
         Progress progress = progressByCustomer.get(digest);
@@ -249,6 +249,9 @@ public final class MoveDriver {
             progress.task.wakeTask();
         } else if (reply.hasDecisionReply() && settlement != null) {
             settlement.receiveDecisionReply(reply);
+            wakeCustomer(digest);
+        } else if (reply.hasRetirementReply() && settlement != null) {
+            settlement.receiveRetirementReply(border.getJurisdiction(reply.getOriginNodeId()));
             wakeCustomer(digest);
         } else if (reply.hasErasureNoticeReply() && progress != null) {
             progress.announcement.receiveReply(border.getJurisdiction(reply.getOriginNodeId()));

@@ -28,15 +28,19 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveDecision;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.ReceiptHolder;
 import io.domicile.protocol.wire.ReleaseStatement;
+import io.domicile.protocol.wire.RetirementQuery;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.storage.LogPriority;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +75,7 @@ final class Settlement {
     private final Eraser eraser;
     private final Map<Disk, Signed> statements = new HashMap<>();
     private final Map<Disk, CertificateState> refusals = new HashMap<>();
+    private final Set<String> retiredJurisdictions = new HashSet<>();
     private final ReceiptSigner receiptSigner;
     private final long startMillis;
     private @Nullable Decision sentDecision;
@@ -79,6 +84,7 @@ final class Settlement {
     private int sendCount;
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
+    private long nextRetirementQueryMillis;
 
     Settlement(
             LocalShard localShard,
@@ -117,6 +123,10 @@ final class Settlement {
         }
     }
 
+    void receiveRetirementReply(String jurisdiction) {
+        retiredJurisdictions.add(jurisdiction);
+    }
+
     /** Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}. */
     long advance(OwnedCustomer customer, Move move, List<String> awaitedWitnesses) {
         long nowMillis = clock.getNowMillis();
@@ -134,7 +144,13 @@ final class Settlement {
             nextHolderRequestMillis =
                     nowMillis + (hasAskedAll ? STATEMENT_TIMEOUT_MILLIS : computePollMillis(nowMillis));
         }
+        List<String> unretiredJurisdictions = listUnretiredJurisdictions(customer, move);
+        if (!unretiredJurisdictions.isEmpty() && nowMillis >= nextRetirementQueryMillis) {
+            sendRetirementQueries(customer, move, unretiredJurisdictions);
+            nextRetirementQueryMillis = nowMillis + computePollMillis(nowMillis);
+        }
         if (missingHolders.isEmpty()
+                && unretiredJurisdictions.isEmpty()
                 && !awaitsDestination
                 && listEarlierMoves(customer, move).isEmpty()
                 && !customer.getLeader().isChangingHolders()
@@ -177,6 +193,7 @@ final class Settlement {
         if (awaitsDestination(move)) {
             obstacles.add(move.getDestinationJurisdiction());
         }
+        listUnretiredJurisdictions(customer, move).forEach(name -> obstacles.add("lost disks of " + name));
         listEarlierMoves(customer, move)
                 .forEach(attempt -> obstacles.add(new MoveId(customer.getDigest(), attempt).toString()));
         return obstacles;
@@ -226,6 +243,27 @@ final class Settlement {
             }
         }
         return attempts;
+    }
+
+    /** The destination's own disks delay its next move of the customer instead. */
+    private List<String> listUnretiredJurisdictions(OwnedCustomer customer, Move move) {
+        if (move.getState() != MoveState.MOVE_STATE_ERASING || move.hasReceipt()) {
+            return List.of();
+        }
+        return customer.getPlacement().getLostDiskJurisdictionsList().stream()
+                .filter(name -> !name.equals(move.getDestinationJurisdiction()) && !retiredJurisdictions.contains(name))
+                .toList();
+    }
+
+    private void sendRetirementQueries(OwnedCustomer customer, Move move, List<String> jurisdictions) {
+        for (String jurisdiction : jurisdictions) {
+            border.sendToReplicas(
+                    jurisdiction,
+                    customer.getDigest(),
+                    BorderMessage.newBuilder()
+                            .setAttempt(move.getAttempt())
+                            .setRetirementQuery(RetirementQuery.getDefaultInstance()));
+        }
     }
 
     private void sendDecision(OwnedCustomer customer, Move move) {
@@ -289,8 +327,11 @@ final class Settlement {
                     .setReceipt(receipt)
                     .setFinishedAtMillis(receiptSigner.getFinishedAtMillis());
         }
-        customer.propose(
-                Moves.putMove(customer.createChange(), customer.getPlacement().toBuilder(), next), Completion.IGNORE);
+        Placement.Builder placement = customer.getPlacement().toBuilder().clearLostDiskJurisdictions();
+        customer.getPlacement().getLostDiskJurisdictionsList().stream()
+                .filter(name -> !retiredJurisdictions.contains(name))
+                .forEach(placement::addLostDiskJurisdictions);
+        customer.propose(Moves.putMove(customer.createChange(), placement, next), Completion.IGNORE);
         return true;
     }
 

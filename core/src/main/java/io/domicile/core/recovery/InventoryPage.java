@@ -39,6 +39,7 @@ final class InventoryPage {
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
+    private final Set<String> lostDiskJurisdictions = new TreeSet<>();
 
     /** For each jurisdiction that reconciles, the lowest cursor of its three groups. */
     private final Map<String, Digest> cursors = new TreeMap<>();
@@ -90,6 +91,10 @@ final class InventoryPage {
 
     Set<String> getReconcilingJurisdictions() {
         return reconcilingJurisdictions;
+    }
+
+    Set<String> getLostDiskJurisdictions() {
+        return lostDiskJurisdictions;
     }
 
     /** Lists the jurisdictions that had not reconciled {@code digest} when they answered. */
@@ -166,6 +171,9 @@ final class InventoryPage {
         }
         if (reply.getReconciling()) {
             reconcilingJurisdictions.add(jurisdiction);
+        }
+        if (reply.getHasLostDisks()) {
+            lostDiskJurisdictions.add(jurisdiction);
         }
         if (reply.hasCursorDigestHigh()) {
             cursors.merge(

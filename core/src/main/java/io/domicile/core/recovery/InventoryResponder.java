@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Border;
+import io.domicile.core.move.LostHolders;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
@@ -61,6 +62,7 @@ final class InventoryResponder {
     private final Partitions partitions;
     private final Customers customers;
     private final Border border;
+    private final LostHolders lostHolders;
     private final Predicate<RaftGroup> hasAllCustomers;
     private final BiFunction<Partition, RaftGroup, @Nullable Digest> cursorFinder;
 
@@ -78,6 +80,7 @@ final class InventoryResponder {
             Partitions partitions,
             Customers customers,
             Border border,
+            LostHolders lostHolders,
             Predicate<RaftGroup> hasAllCustomers,
             BiFunction<Partition, RaftGroup, @Nullable Digest> cursorFinder) {
         this.localShard = localShard;
@@ -86,6 +89,7 @@ final class InventoryResponder {
         this.partitions = partitions;
         this.customers = customers;
         this.border = border;
+        this.lostHolders = lostHolders;
         this.hasAllCustomers = hasAllCustomers;
         this.cursorFinder = cursorFinder;
     }
@@ -137,6 +141,7 @@ final class InventoryResponder {
         InventoryReply.Builder reply = InventoryReply.newBuilder()
                 .setQueryId(query.message().getInventoryQuery().getQueryId())
                 .setHome(query.group().getHome())
+                .setHasLostDisks(lostHolders.hasLostHolders(query.partition(), query.group()))
                 .setReconciling(query.partition().isReconciling());
         Digest cursor = query.cursor();
         if (cursor != null) {

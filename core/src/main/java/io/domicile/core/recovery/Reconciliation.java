@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
@@ -29,6 +30,7 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.OwnershipClaim;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RecoveryPlan;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -414,10 +416,16 @@ final class Reconciliation {
             change.clearClear()
                     .setHeader(header.toBuilder().setSequence(change.getHeader().getSequence()));
         }
-        change.getHeaderBuilder()
+        Placement.Builder placement = change.getHeaderBuilder()
                 .getPlacementBuilder()
                 .clearErasingJurisdictions()
-                .addAllErasingJurisdictions(erasingJurisdictions);
+                .addAllErasingJurisdictions(erasingJurisdictions)
+                .clearLostDiskJurisdictions();
+        if (placement.getResidence() != Residence.RESIDENCE_ABSENT
+                || placement.getLost()
+                || Moves.hasUnfinishedMoves(placement)) {
+            placement.addAllLostDiskJurisdictions(complete.getLostDiskJurisdictions());
+        }
         proposeChange(change.build());
         undoneMoves.checkReconciledHeader(digest, change.getHeader(), records);
         if (outcome == CustomerResolver.Outcome.LOST

@@ -3,6 +3,7 @@ package io.domicile.core.recovery;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
+import io.domicile.core.move.LostHolders;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
@@ -100,7 +101,15 @@ public final class RecoveryCoordinator {
         writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
         planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
         responder = new InventoryResponder(
-                localShard, settings, clock, partitions, customers, border, this::hasAllCustomers, this::findCursor);
+                localShard,
+                settings,
+                clock,
+                partitions,
+                customers,
+                border,
+                new LostHolders(localShard, incarnations),
+                this::hasAllCustomers,
+                this::findCursor);
         undoneMoves = new UndoneMoves(localShard);
         reconciliationFactory = (partition, group, leader) -> new Reconciliation(
                 localShard,

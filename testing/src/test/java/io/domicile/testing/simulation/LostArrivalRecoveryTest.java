@@ -17,7 +17,6 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered destination has lost an arrival. An earlier home is then restored from a copy that has the records. */
 class LostArrivalRecoveryTest {
@@ -210,27 +209,75 @@ class LostArrivalRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No surviving disk records the move", withExceptions = KnownBugException.class)
     void erasureWaitsForLostDiskOfDestinationOfForgottenMove() {
         FaultScript.run(script -> {
-            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, EU);
-            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            Device lostDevice = script.getNode(US, 2).getDevice();
-            Runnable endSourceLoss = restoreSnapshots(script, EU, sourceSnapshots, true);
-            Runnable endDestinationLoss = restoreAllButOneDisk(script, US, destinationSnapshots);
-            script.cluster.getRecoveryOperator(US).start();
-            script.recoverJurisdiction(EU, endSourceLoss);
-            endDestinationLoss.run();
+            Device lostDevice = moveAndLoseBothEnds(script, EU, takeSnapshots(script, EU));
 
-            int attempt = RegionRecoveryTest.startErasure(script, EU);
+            checkErasureWaitsFor(script, EU, () -> lostDevice.retired = true);
+        });
+    }
+
+    @Test
+    void erasureAfterSecondRecoveryOfSourceWaitsForLostDiskOfDestination() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, EU);
+            Device lostDevice = moveAndLoseBothEnds(script, EU, snapshots);
+            recoverFromSnapshots(script, EU, snapshots);
+
+            checkErasureWaitsFor(script, EU, () -> lostDevice.retired = true);
+        });
+    }
+
+    @Test
+    void erasureOfLostCustomerWaitsForLostDiskOfItsNextHome() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = takeSnapshots(script, BR);
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            Device lostDevice = moveAndLoseBothEnds(script, BR, snapshots);
+
+            checkErasureWaitsFor(script, BR, () -> lostDevice.retired = true);
+        });
+    }
+
+    @Test
+    void moveToThirdJurisdictionWaitsForLostDiskOfDestinationOfForgottenMove() {
+        FaultScript.run(script -> {
+            Device lostDevice = moveAndLoseBothEnds(script, EU, takeSnapshots(script, EU));
+
+            int attempt = script.startMove(EU, BR);
             script.runForMillis(20_000);
 
-            assertThat(lostDevice.containsMarker(script.customer)).isTrue();
-            KnownBugException.throwIf(
-                    script.getMove(EU, attempt).getState() == MoveState.MOVE_STATE_DONE,
-                    "the erasure is done, although a disk of us has the records and is not retired");
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("lost disks of us");
+            assertThat(script.read(BR, "key")).isEqualTo("old");
+            lostDevice.retired = true;
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    @Test
+    void forgottenMoveCanBeRepeatedBeforeItsDestinationRetiresLostDisk() {
+        FaultScript.run(script -> {
+            Device lostDevice = moveAndLoseBothEnds(script, EU, takeSnapshots(script, EU));
+
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            checkErasureWaitsFor(script, US, () -> lostDevice.retired = true);
+        });
+    }
+
+    /** Moves the customer to us, and recovers both ends from earlier copies. Returns the lost disk of us. */
+    private static Device moveAndLoseBothEnds(
+            FaultScript script, int source, List<SimulatedDisk.Snapshot> sourceSnapshots) {
+        List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+        script.waitForMove(script.startMove(source, US), MoveState.MOVE_STATE_DONE);
+        Device lostDevice = script.getNode(US, 2).getDevice();
+        Runnable endSourceLoss = restoreSnapshots(script, source, sourceSnapshots, true);
+        Runnable endDestinationLoss = restoreAllButOneDisk(script, US, destinationSnapshots);
+        script.cluster.getRecoveryOperator(US).start();
+        script.recoverJurisdiction(source, endSourceLoss);
+        endDestinationLoss.run();
+        assertThat(lostDevice.containsMarker(script.customer)).isTrue();
+        return lostDevice;
     }
 
     /** Requires that an erasure in {@code jurisdiction} is done after {@code unblockErasure} has run, and not before. */
