@@ -30,7 +30,7 @@ final class InventoryPage {
     private final LocalClock clock;
     private final Border border;
     private final Digest first;
-    private final long queryId;
+    private final InventoryQuery query;
 
     /** For each jurisdiction that has not fully answered, the homes of the groups that have. */
     private final Map<String, BitSet> answeredHomes = new TreeMap<>();
@@ -48,13 +48,21 @@ final class InventoryPage {
     private long resendMillis;
 
     InventoryPage(
-            LocalShard localShard, LocalClock clock, RandomGenerator random, Border border, Digest first, Digest last) {
+            LocalShard localShard,
+            LocalClock clock,
+            RandomGenerator random,
+            Border border,
+            Digest first,
+            Digest last,
+            List<Digest> movedDigests) {
         this.localShard = localShard;
         this.clock = clock;
         this.border = border;
         this.first = first;
         this.last = last;
-        queryId = random.nextLong();
+        InventoryQuery.Builder builder = InventoryQuery.newBuilder().setQueryId(random.nextLong());
+        movedDigests.forEach(digest -> builder.addMovedDigests(digest.high()).addMovedDigests(digest.low()));
+        query = builder.build();
         if (!first.isCatalog()) {
             border.listForeignJurisdictions().forEach(name -> answeredHomes.put(name, new BitSet()));
         }
@@ -133,17 +141,17 @@ final class InventoryPage {
         resendMillis = clock.getNowMillis() + RESEND_MILLIS;
         for (String jurisdiction : answeredHomes.keySet()) {
             border.sendToReplicas(
-                    jurisdiction,
-                    first,
-                    BorderMessage.newBuilder()
-                            .setInventoryQuery(InventoryQuery.newBuilder().setQueryId(queryId)));
+                    jurisdiction, first, BorderMessage.newBuilder().setInventoryQuery(query));
         }
     }
 
     void receiveReply(String jurisdiction, InventoryReply reply) {
         BitSet homes = answeredHomes.get(jurisdiction);
         Digest replyLast = new Digest(reply.getLastDigestHigh(), reply.getLastDigestLow());
-        if (reply.getQueryId() != queryId || homes == null || replyLast.compareTo(first) < 0 || !isResolvable(reply)) {
+        if (reply.getQueryId() != query.getQueryId()
+                || homes == null
+                || replyLast.compareTo(first) < 0
+                || !isResolvable(reply)) {
             return;
         }
         last = Collections.min(List.of(last, replyLast));

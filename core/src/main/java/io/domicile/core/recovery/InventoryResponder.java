@@ -14,15 +14,18 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.InventoryQuery;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -152,12 +155,15 @@ final class InventoryResponder {
                 customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));
         last = page.size() == getPageSize(settings) ? page.getLast().digest() : last;
         long remainingBytes = settings.chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
+        Set<Digest> movedDigests = decodeMovedDigests(query.message().getInventoryQuery());
         for (RecordStore.IndexEntry entry : page) {
             CustomerHeader header = customers.getHeader(entry.digest());
             Location location =
                     Location.deduce(header, localShard.getJurisdiction().name());
-            if (location != null
-                    && (hasCrossedBorder(header) || header.getPlacement().getLost())) {
+            boolean hasForgottenMove = Customers.isResident(header)
+                    && header.getPlacement().getAttempt() > 0
+                    && movedDigests.contains(entry.digest());
+            if (location != null && (isAlwaysListed(header) || hasForgottenMove)) {
                 CustomerSummary summary = summarize(entry.digest(), header, location, requester)
                         .setReconciling(query.partition().isReconciling())
                         .build();
@@ -187,10 +193,19 @@ final class InventoryResponder {
         return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());
     }
 
-    /** A customer who was only created, and perhaps erased, here has no summary unless it is lost. */
-    private static boolean hasCrossedBorder(CustomerHeader header) {
+    private static Set<Digest> decodeMovedDigests(InventoryQuery query) {
+        Set<Digest> digests = new HashSet<>();
+        for (int index = 1; index < query.getMovedDigestsCount(); index += 2) {
+            digests.add(new Digest(query.getMovedDigests(index - 1), query.getMovedDigests(index)));
+        }
+        return digests;
+    }
+
+    /** Returns false for a customer who was only created, and perhaps erased, here and is not lost. */
+    static boolean isAlwaysListed(CustomerHeader header) {
         Placement placement = header.getPlacement();
-        return !placement.getHintJurisdiction().isEmpty()
+        return placement.getLost()
+                || !placement.getHintJurisdiction().isEmpty()
                 || placement.getArrivalAttempt() > 0
                 || placement.getSettledAttempt() > 0
                 || (Customers.isResident(header) && header.getGeneration() > 0)

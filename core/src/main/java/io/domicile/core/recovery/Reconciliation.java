@@ -66,6 +66,9 @@ final class Reconciliation {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
     private static final String UNKNOWN_JURISDICTION = "";
 
+    /** A query names at most this fraction of a page, which is about as many customers as fit in a reply. */
+    private static final int CUSTOMERS_PER_MOVED_DIGEST = 8;
+
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -335,13 +338,17 @@ final class Reconciliation {
         pageIncarnations = Map.copyOf(incarnations.getForeign());
         listedSequences.clear();
         listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
-        return new InventoryPage(
-                localShard,
-                clock,
-                random,
-                border,
-                first,
-                listed.size() == pageSize ? listed.getLast().digest() : last);
+        last = listed.size() == pageSize ? listed.getLast().digest() : last;
+        // Only a jurisdiction that was recovered can serve a customer without a trace of its moves.
+        boolean hasForeignRecovery = pageIncarnations.values().stream().anyMatch(incarnation -> incarnation > 0);
+        int maxMovedCount = Math.max(2, pageSize / CUSTOMERS_PER_MOVED_DIGEST);
+        List<Digest> movedDigests = listed.stream()
+                .map(RecordStore.IndexEntry::digest)
+                .filter(digest -> hasForeignRecovery && InventoryResponder.isAlwaysListed(customers.getHeader(digest)))
+                .limit(maxMovedCount)
+                .toList();
+        last = movedDigests.size() == maxMovedCount ? movedDigests.getLast() : last;
+        return new InventoryPage(localShard, clock, random, border, first, last, movedDigests);
     }
 
     private static Digest findPageEnd(Set<Digest> sortedDigests, int pageSize, Digest last) {
@@ -457,7 +464,7 @@ final class Reconciliation {
     private void reportUnclaimedLosses() {
         Digest last = claimableLosses.last();
         if (page == null) {
-            page = new InventoryPage(localShard, clock, random, border, last, last);
+            page = new InventoryPage(localShard, clock, random, border, last, last, List.of());
         }
         page.sendDueQueries();
         if (!page.isComplete()) {

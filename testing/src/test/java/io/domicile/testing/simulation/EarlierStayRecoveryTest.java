@@ -120,6 +120,23 @@ class EarlierStayRecoveryTest {
         });
     }
 
+    @Test
+    void destinationThatIsRestoredToForgottenArrivalRefersToServingIssuer() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> issuerSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> olderSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> newerSnapshots = takeSnapshots(script, US);
+            recoverConcurrently(script, EU, issuerSnapshots, US, olderSnapshots);
+            script.write(EU, "key", "new");
+
+            recoverFromSnapshots(script, US, newerSnapshots);
+
+            assertThat(getHint(script, US)).isEqualTo("eu");
+            assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
     /** Without the inventory of br, {@code delayed} answers the queries of {@code other} but resolves no customer. */
     private static void recoverWithDelay(FaultScript script, int delayed, int other) {
         RecoveryOperator operator = script.cluster.getRecoveryOperator(delayed);
