@@ -11,4 +11,8 @@ creation was refused, although every copy had its result.
 
 **Test.** `CreationKeyRecoveryTest`.
 
-**Cost.** Up to two reads of the store per departed customer. The key is still forgotten if the leader's records are damaged.
+**Cost.** Up to two reads of the store per departed customer.
+
+**Damaged records.** The first fix still forgot the key if the leader's own records were damaged, although another replica had them. A model found that by
+reading. The leader now repeats its page until the customer is repaired, is known to be damaged everywhere, or has waited 10 s.
+`creationIsReplayedIfOnlyOneRestoredCopyIsIntact` shows it. Its first versions passed without the fix: the scrubber's first pass repaired the small store, and then the test damaged only a superseded record.

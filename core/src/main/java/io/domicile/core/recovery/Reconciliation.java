@@ -6,6 +6,7 @@ import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.OwnershipClaims;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.partition.SequenceOffsets;
@@ -65,6 +66,7 @@ final class Reconciliation {
 
     private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
     private static final String UNKNOWN_JURISDICTION = "";
+    private static final long REPAIR_TIMEOUT_MILLIS = 10_000;
 
     /** A query names at most this fraction of a page, which is about as many customers as fit in a reply. */
     private static final int CUSTOMERS_PER_MOVED_DIGEST = 8;
@@ -87,6 +89,7 @@ final class Reconciliation {
     private final RaftGroup group;
     private final Leader leader;
     private final Set<RemoteReplica> mergedVoters = new HashSet<>();
+    private final Map<Digest, Long> repairDeadlines = new HashMap<>();
     private boolean hasAllCustomers;
 
     /** The start of the next page, or null after the last. */
@@ -280,17 +283,16 @@ final class Reconciliation {
         digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
         digests.addAll(complete.getErasures().local().tailSet(first));
         digests.addAll(complete.getErasures().foreign().tailSet(first));
-        Digest firstClaimed = null;
+        Digest firstDeferred = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             List<ForeignRecord> records = complete.getRecords(digest);
-            if (tryClaimOwnership(digest, records, complete) && firstClaimed == null) {
-                firstClaimed = digest;
-            } else if (firstClaimed == null) {
-                reconcileCustomer(digest, records, erasures, complete);
+            boolean awaitsHome = tryClaimOwnership(digest, records, complete);
+            if (firstDeferred == null && (awaitsHome || !tryReconcileCustomer(digest, records, erasures, complete))) {
+                firstDeferred = digest;
             }
         }
-        if (firstClaimed != null) {
-            cursor = firstClaimed;
+        if (firstDeferred != null) {
+            cursor = firstDeferred;
             return;
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
@@ -371,7 +373,8 @@ final class Reconciliation {
         return arrivals;
     }
 
-    private void reconcileCustomer(
+    /** Returns false if the customer must wait for a repair. */
+    private boolean tryReconcileCustomer(
             Digest digest, List<ForeignRecord> records, ProvenErasures erasures, InventoryPage complete) {
         ProvenErasures witnessed = complete.getErasures();
         boolean wasErased =
@@ -385,7 +388,7 @@ final class Reconciliation {
             if (header.getSequence() > 0) {
                 proposeChange(change.setScrubbed(true).build());
             }
-            return;
+            return true;
         }
         advanceSequence(change);
         CustomerResolver resolver = new CustomerResolver(
@@ -406,10 +409,16 @@ final class Reconciliation {
         }
         boolean wasErasedAbroad = isKnown && !erasingJurisdictions.isEmpty();
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
-        if (outcome == CustomerResolver.Outcome.DEPARTED
-                || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header))) {
-            CreationResults.recordRecoveredSummary(
-                    customers.getStore(), digest, localShard.getJurisdiction().name(), change);
+        boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
+                || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));
+        if (removesRecords
+                && !CreationResults.tryRecordRecoveredSummary(
+                        customers.getStore(),
+                        digest,
+                        localShard.getJurisdiction().name(),
+                        change)
+                && awaitsRepair(digest)) {
+            return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         if (wasErased && !hint.isEmpty()) {
@@ -418,7 +427,7 @@ final class Reconciliation {
         }
         if (header.getSequence() == 0 && !resolver.needsHeader()) {
             if (erasingJurisdictions.isEmpty()) {
-                return;
+                return true;
             }
             change.clearClear()
                     .setHeader(header.toBuilder().setSequence(change.getHeader().getSequence()));
@@ -441,6 +450,15 @@ final class Reconciliation {
         } else {
             reportOutcome(digest, change.getHeader(), outcome);
         }
+        return true;
+    }
+
+    /** The wait is limited, because no replica may have intact records, and one may never answer. */
+    private boolean awaitsRepair(Digest digest) {
+        long deadlineMillis =
+                repairDeadlines.computeIfAbsent(digest, _ -> clock.getNowMillis() + REPAIR_TIMEOUT_MILLIS);
+        Damage damage = customers.findDamage(digest);
+        return clock.getNowMillis() < deadlineMillis && (damage == null || !damage.isUnrepairable());
     }
 
     private void proposeChange(Change change) {

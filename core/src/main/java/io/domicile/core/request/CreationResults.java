@@ -49,21 +49,25 @@ public final class CreationResults {
         }
     }
 
-    /** Adds the summary to the {@code change} with which a recovery repeats a departure from {@code jurisdiction}. */
-    public static void recordRecoveredSummary(
+    /**
+     * Adds the summary to the {@code change} with which a recovery removes the records from {@code jurisdiction}. Returns
+     * false if they are damaged.
+     */
+    public static boolean tryRecordRecoveredSummary(
             RecordStore store, Digest digest, String jurisdiction, Change.Builder change) {
         try {
             StoredRecord record = store.getRecord(digest, SystemKeys.CREATION);
             if (record == null
                     || record.getExpiresAtMillis() <= change.getHeader().getWatermarkMillis()) {
-                return;
+                return true;
             }
             StoredRecord customerId = store.getRecord(digest, SystemKeys.CUSTOMER_ID);
             if (customerId != null && customerId.getValue().toStringUtf8().startsWith(jurisdiction + ":")) {
                 change.getHeaderBuilder().getPlacementBuilder().setCreation(decodeCreation(record));
             }
+            return true;
         } catch (DamagedCustomerException _) {
-            // The recovery cannot wait for a repair, because no replica may have intact records.
+            return false;
         }
     }
 
