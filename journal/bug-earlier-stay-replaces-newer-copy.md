@@ -15,6 +15,9 @@ Copies were ordered by generation, which lost writes in a second way: a claimed 
 elsewhere outranked the writes after the claim. They are now ordered by version, which travels with the customer and which each recovery
 raises. The generation breaks a tie.
 
+The first fix also gave up A's records for a prepared copy of a later move from A with the same version. B sends no claim for that, and
+A aborts the move, so both copies would have been erased. Reading found it; `CustomerResolverTest.recordsAreKeptBesideRestoredCopyOfLaterMoveWithSameVersion` shows it.
+
 **Tests.** In `EarlierStayRecoveryTest`: `newerRestoredCopyIsServedAfterReturnThroughThirdJurisdiction`,
 `newerRestoredCopyWaitsForHomeThatReportsEarlierStay` and `claimedCopyWithLaterWriteOutranksHigherGeneration`. Each failed before the fix.
 

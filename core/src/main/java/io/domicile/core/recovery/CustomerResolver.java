@@ -360,13 +360,17 @@ final class CustomerResolver {
 
     /**
      * Returns whether the records here are from before the arrival at {@code location}, and a recovering jurisdiction has
-     * newer ones. That jurisdiction waits, and claims the customer once it is marked as lost here.
+     * newer ones. That jurisdiction waits, and claims the customer once it is marked as lost here. A copy that was
+     * prepared from {@code location} is not claimed, and {@link #findNewerCopy} has compared it.
      */
     private boolean hasSupersededCopy(@Nullable Location location) {
         Location local = Location.deduce(previous, jurisdiction);
         return location != null
                 && local != null
                 && local.attempt() < location.attempt()
+                && records.stream()
+                        .noneMatch(record ->
+                                record.hasCompleteCopy() && record.location().equals(location))
                 && records.stream().anyMatch(record -> record.hasRestoredCopyAfter(previous));
     }
 

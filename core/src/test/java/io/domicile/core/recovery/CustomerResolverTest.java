@@ -295,6 +295,24 @@ class CustomerResolverTest {
         assertThat(change.getHeader().getPlacement().getAttempt()).isGreaterThan(foreignAttempt);
     }
 
+    /** The jurisdiction of such a copy sends no claim, and erases it once its move is aborted. */
+    @Test
+    void recordsAreKeptBesideRestoredCopyOfLaterMoveWithSameVersion() {
+        CustomerHeader resident = CustomerHeader.newBuilder()
+                .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                .build();
+        Change.Builder change = Change.newBuilder().setHeader(resident);
+        ForeignRecord copy = createPreparedCopy("eu", 3);
+        List<ForeignRecord> records = List.of(new ForeignRecord(
+                "eu",
+                copy.location(),
+                copy.summary().toBuilder().setReconciling(true).build()));
+
+        assertThat(new CustomerResolver("us", resident, records, INCARNATION, 0, change).resolve(false))
+                .isEqualTo(CustomerResolver.Outcome.UNCHANGED);
+        assertThat(change.getClear()).isFalse();
+    }
+
     private static CustomerHeader createPreparedHeader() {
         return CustomerHeader.newBuilder()
                 .setGeneration(1)
