@@ -78,10 +78,22 @@ final class RegionRecovery {
             if (preview) {
                 return possibleLoss + "\nNothing was changed; to proceed, add --accept-data-loss.";
             }
-            if (incarnation == 0) {
-                return "Jurisdiction " + jurisdiction + " is serving, so nothing was changed.";
-            }
             List<String> lines = new ArrayList<>();
+            if (incarnation == 0) {
+                lines.add("Jurisdiction " + jurisdiction + " is serving, so nothing was changed.");
+            } else {
+                addOutcome(lines);
+            }
+            if (!disksToRetire.isEmpty()) {
+                lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
+                        + " stands for every disk of its node except the present one, such as a disk that was installed"
+                        + " after the copies. Run each command once those disks are destroyed, or if there were none:");
+                disksToRetire.forEach(disk -> lines.add("  domicile disk retire " + disk.node() + " " + disk.diskId()));
+            }
+            return String.join("\n", lines);
+        }
+
+        private void addOutcome(List<String> lines) {
             lines.add("Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
                     .formatted(jurisdiction));
             lines.add(("Customers who had left it were erased there. %d customers who were erased in the lost time are"
@@ -101,13 +113,6 @@ final class RegionRecovery {
                     + " correct its records, and run 'customer restore'."));
             rolledBackCustomers.forEach(digest -> lines.add("Rolled back: customer " + digest
                     + " is served from its newest intact copy, which lacks its latest changes."));
-            if (!disksToRetire.isEmpty()) {
-                lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
-                        + " stands for every disk of its node except the present one, such as a disk that was installed"
-                        + " after the copies. Run each command once those disks are destroyed, or if there were none:");
-                disksToRetire.forEach(disk -> lines.add("  domicile disk retire " + disk.node() + " " + disk.diskId()));
-            }
-            return String.join("\n", lines);
         }
     }
 
@@ -175,7 +180,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
-                    List.of());
+                    DiskState.listDisksToRetire(router.getTopology(), current.reports()));
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);

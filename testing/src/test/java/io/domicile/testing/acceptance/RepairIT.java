@@ -210,6 +210,8 @@ class RepairIT {
                     .isEqualTo("customer_not_found");
         }
         assertThat(result.required("disks_to_retire").findValuesAsText("node")).contains("br-1-0", "br-2-0", "br-3-0");
+        assertThat(runRecover("br-1", "--accept-data-loss").requireSuccess().stdout())
+                .contains("nothing was changed", "domicile disk retire br-1-0");
         for (JsonNode disk : result.required("disks_to_retire")) {
             CLUSTER.runCommand(
                             "disk",
