@@ -29,6 +29,10 @@ stop many that fit.
 **Failed attempts.** With the store's fix alone, erasures finished, and their receipts used up the log's reserve. Receipts now stop at the reserve, and new
 erasures before it. Then a restart stalled two logs, until optional marks stopped while the store has no capacity.
 
+The early spare was undone once, because `DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` then had 6 failed writes at 72%. No disk is full there, and
+the spare had only changed the schedule. In that run, a successor that still copied other groups postponed its leadership, so the drained leader gave
+a group to another region. That region's links then carried 84% plus heartbeats for over 30 s. After an unrelated change the test passed with the spare, which does not fix that fault.
+
 **Tests.** `FullDiskErasureTest.erasureFinishesWhileCheckpointLacksSpace` and `erasureFinishesLongAfterDisksHaveFilled`, and
 `FullDiskCatalogTest.drainedNodeWithoutSegmentOrFreeSpaceIsReleased`.
 

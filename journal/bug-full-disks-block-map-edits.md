@@ -41,4 +41,8 @@ rollback of a peer only to a state before that point.
 **Fix.** The balancer runs on the catalog's leader, which now keeps refused reports in memory for it. It does so only while the logs have more than
 their reserve, so that replica moves cannot use up the space of revocations and votes.
 
-**Test.** `FullDiskCatalogTest.addedNodeGetsReplicasWithTwoFullRegions`. A whole drain did not finish in the simulator, whose logs have 8 KiB beyond the reserve.
+**Test.** `FullDiskCatalogTest.addedNodeGetsReplicasWithTwoFullRegions`.
+
+**Limit.** A whole drain did not finish with the simulator's logs, which have 64 blocks beyond the reserve where real ones have 4,096. On real processes, a drain of
+97 replicas on one shard ended. The log of the other full region grew by about 1 MiB in each 20 s, against 0.6 MiB after the end of a smaller drain.
+A second cause had [nothing to do with log space](bug-lagging-node-blocks-drain.md).

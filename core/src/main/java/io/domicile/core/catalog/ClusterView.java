@@ -62,22 +62,25 @@ public record ClusterView(
     }
 
     /**
-     * Returns whether a disk of {@code nodeId} may hold data: a live node lists it, or some partition has no current
-     * report. Neither silence nor a replica that is replaying its log is evidence of a release.
+     * Returns whether a disk of {@code nodeId} may hold data: a live node that is caught up lists it, or some
+     * partition has no current report without it. Neither silence nor a replica that is replaying its log is evidence of a
+     * release. A lagging node is no evidence against one, since on a full disk it may never apply the release.
      */
     public boolean isHolder(int nodeId) {
         List<NodeReport> liveReports =
                 reports.stream().filter(report -> isLive(report.getNodeId())).toList();
-        Set<Integer> currentPartitions = liveReports.stream()
+        Set<Integer> releasedPartitions = liveReports.stream()
+                .filter(report -> !report.getHolderNodeIdsList().contains(nodeId))
                 .flatMap(report -> report.getReplicasList().stream())
                 .filter(replica -> !replica.getLagging())
                 .map(ReplicaReport::getPartition)
                 .collect(Collectors.toSet());
         return liveReports.stream()
+                        .filter(report -> report.getReplicasList().stream().noneMatch(ReplicaReport::getLagging))
                         .anyMatch(report -> report.getHolderNodeIdsList().contains(nodeId))
                 || reports.stream()
                         .flatMap(report -> report.getReplicasList().stream())
-                        .anyMatch(replica -> !currentPartitions.contains(replica.getPartition()));
+                        .anyMatch(replica -> !releasedPartitions.contains(replica.getPartition()));
     }
 
     /** Lists the disks of {@code nodeId} that a live node lists as holders, except the one on which that node last ran. */

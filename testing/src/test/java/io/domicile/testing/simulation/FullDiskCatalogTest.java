@@ -8,10 +8,12 @@ import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.storage.wal.LogSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The catalog accepts edits of the map without any free space. */
 class FullDiskCatalogTest {
@@ -109,6 +111,49 @@ class FullDiskCatalogTest {
             assertThat(script.getNode(EU, 2).findShard(0).getStatus().getReplicasList())
                     .anyMatch(replica -> replica.getVoterNodeIdsList().contains(nodeId));
         });
+    }
+
+    /** Follows the runbook in all full regions but one, whose node then lags. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void drainsRestoreWritesWithSeveralFullRegions(int lastFullRegion) {
+        FaultScript.run(script -> {
+            preallocateDefaultBlockCount(script);
+            fillDisks(script, 0, lastFullRegion);
+            script.runForMillis(120_000);
+
+            for (int region = 0; region < lastFullRegion; region++) {
+                SimulatedNode node = DrainTest.startDrain(script, region);
+                script.waitUntil(() -> script.listGroups(node).isEmpty());
+            }
+            for (int region = 0; region < lastFullRegion; region++) {
+                String name = script.getNode(EU, region).machine.name;
+                MapEditor editor = new MapEditor(script.cluster, EU);
+                editor.addEdit("remove", false, (topology, view) -> MapEdits.removeNode(topology, name, view, false));
+                script.waitUntil(() -> !editor.hasRequiredEdit());
+            }
+
+            script.write(EU, "key", "new");
+        });
+    }
+
+    /** Each commit takes at least a block, so a drain needs more than the 64 spare blocks of a simulated log. */
+    private static void preallocateDefaultBlockCount(FaultScript script) {
+        LogSettings small = LogSettings.SIMULATION;
+        int scale = LogSettings.DEFAULT.blockBytes() / small.blockBytes();
+        for (SimulatedNode node : script.cluster.listNodes(EU)) {
+            node.logSettings = new LogSettings(
+                    small.sectorBytes(),
+                    small.blockBytes(),
+                    small.segmentBytes(),
+                    LogSettings.DEFAULT.reserveBytes() / scale,
+                    LogSettings.DEFAULT.headroomBytes() / scale,
+                    LogSettings.DEFAULT.maxSpareBytes() / scale);
+            node.holdDown(false);
+            node.release();
+            script.runForMillis(5_000);
+        }
+        script.waitUntilSettled();
     }
 
     private static void assertRevocationIsAccepted(FaultScript script) {

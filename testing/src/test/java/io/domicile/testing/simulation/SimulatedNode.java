@@ -47,6 +47,9 @@ final class SimulatedNode implements DiskListener {
     /** The agent does not reach the catalog. */
     boolean skipsCatalogRounds;
 
+    /** They apply from the next start on, and must have the format of {@link LogSettings#SIMULATION}. */
+    LogSettings logSettings = LogSettings.SIMULATION;
+
     /** A start replays the log as if an earlier release had written it. */
     boolean hasLegacyLog;
 
@@ -297,7 +300,7 @@ final class SimulatedNode implements DiskListener {
         try {
             SharedLog log = SharedLog.open(
                     openDirectory(LOG_DIRECTORY, Runnable::run),
-                    LogSettings.SIMULATION,
+                    logSettings,
                     topology.shardCount(),
                     CommitCycle.SINGLE_COMMITS);
             for (int index = 0; index < topology.shardCount(); index++) {
