@@ -42,6 +42,9 @@ final class RecoveryOperator {
     /** The newest maps of {@code cluster.json} and of the nodes that have answered. */
     private Topology topology;
 
+    /** The last incarnation whose order has named a former host, or 0. */
+    private int formerHostIncarnation;
+
     private int blockedPollCount;
     private boolean isStarted;
     private boolean isStopped;
@@ -148,13 +151,36 @@ final class RecoveryOperator {
 
     private void recordUnlistedDevices(ForcedRebuild order) {
         int unlistedId = MapRanges.getUnlistedReplicaId(order.getIncarnation());
-        Stream<Holder> formerHosts = order.getPlansList().stream()
+        List<Holder> formerHosts = order.getPlansList().stream()
                 .flatMap(plan -> plan.getHoldersList().stream())
-                .filter(holder -> holder.getReplicaId() == unlistedId);
-        Stream.concat(order.getLostDisksList().stream(), formerHosts)
+                .filter(holder -> holder.getReplicaId() == unlistedId)
+                .toList();
+        if (!formerHosts.isEmpty()) {
+            formerHostIncarnation = order.getIncarnation();
+        }
+        Stream.concat(order.getLostDisksList().stream(), formerHosts.stream())
                 .flatMap(holder -> cluster.getNode(holder.getNodeId()).listDevices().stream()
                         .filter(device -> device.diskId == holder.getDiskId()))
                 .forEach(unlistedDevices::add);
+    }
+
+    /** Stands in for the catalog agents of a run without any. A former host signs its release only under a map of the new incarnation. */
+    private void raiseMapVersion(List<SimulatedNode> nodes) {
+        Topology.Jurisdiction map = cluster.maps.getMap(jurisdiction);
+        cluster.maps.observeMap(new Topology.Jurisdiction(
+                map.name(),
+                map.regions(),
+                MapRanges.getFirstVersion(formerHostIncarnation),
+                map.replicas(),
+                map.revokedUsers()));
+        for (SimulatedNode node : nodes) {
+            Topology raised = node.getDevice().topology.withJurisdiction(cluster.maps.getMap(jurisdiction));
+            node.getDevice().topology = raised;
+            for (SimulatedShard shard : List.copyOf(node.getShards())) {
+                shard.updateTopology(raised);
+                shard.confirmMap();
+            }
+        }
     }
 
     /** A learner must recover without the destroyed node. */
@@ -181,6 +207,12 @@ final class RecoveryOperator {
             return;
         }
         nodes.forEach(this::retireDestroyedDisks);
+        if (formerHostIncarnation > 0
+                && !cluster.scenario.membership().runsAgents()
+                && listReports().stream()
+                        .allMatch(report -> report.status().getRecovery().getIncarnation() >= formerHostIncarnation)) {
+            raiseMapVersion(nodes);
+        }
         topology = topology.withJurisdiction(cluster.maps.getOperatorMap(jurisdiction));
         nodes.forEach(node -> topology = topology.withJurisdiction(
                 node.getDevice().topology.jurisdictions().get(jurisdiction)));
