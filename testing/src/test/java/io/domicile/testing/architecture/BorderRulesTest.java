@@ -30,6 +30,7 @@ class BorderRulesTest {
                 .containsExactly(
                         "chunk.data.mutations: BYTES",
                         "disk_report_reply.disk_ids: repeated FIXED64",
+                        "inventory_query.moved_digests: repeated FIXED64",
                         "inventory_reply.customers: repeated MESSAGE",
                         "inventory_reply.customers.moves: repeated MESSAGE",
                         "inventory_reply.customers.other_source_attempts: repeated UINT32",

@@ -168,8 +168,8 @@ enum PlantedBug {
             Invariant.RECOVERY),
     RECOVERY_IGNORES_OTHER_JURISDICTIONS(
             "core.recovery.Reconciliation",
-            "reconcileCustomer(digest, records,",
-            "reconcileCustomer(digest, List.of(),",
+            "tryReconcileCustomer(digest, records,",
+            "tryReconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
     RECOVERY_REPEATS_VERSIONS(
             "core.runtime.Floors",
