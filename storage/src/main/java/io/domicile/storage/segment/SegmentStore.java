@@ -74,9 +74,9 @@ public final class SegmentStore implements RecordStore {
     private final Pipeline pipeline;
     private final DamageTracker damage;
     private final SegmentVerifier verifier;
+    private final SpareAllocator spareAllocator;
     private boolean damaged;
     private boolean damageCleared;
-    private boolean isSpareRequested;
 
     private SegmentStore(Disk disk, DamageMarker damageMarker, StoreRecovery.Result recovered, Scheduler scheduler) {
         this.damageMarker = damageMarker;
@@ -95,6 +95,7 @@ public final class SegmentStore implements RecordStore {
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         deferredEraser = new DeferredEraser(storage);
+        spareAllocator = new SpareAllocator(storage, index);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
                 storage,
@@ -109,7 +110,7 @@ public final class SegmentStore implements RecordStore {
                         deferredEraser,
                         merger,
                         verifier,
-                        new SpareAllocator(storage, buffer)));
+                        spareAllocator));
         cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
         prefetcher = new Prefetcher(index, cache.createPrefetch());
         DeletedRanges deletedRanges = new DeletedRanges();
@@ -131,7 +132,7 @@ public final class SegmentStore implements RecordStore {
 
     /**
      * Opens the store in a directory of its own, which may be empty. It blocks during recovery. It may be called on any
-     * thread, since background work starts only after the first change, checkpoint or purge.
+     * thread, since background work starts only with a later call.
      */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings) {
         return open(disk, settings, Scheduler.createUnpaced());
@@ -398,9 +399,7 @@ public final class SegmentStore implements RecordStore {
     @Override
     public long getDirtyBytes() {
         pipeline.resumeIfStalled();
-        if (!isSpareRequested && buffer.getUnwrittenBytes() > 0) {
-            // The disk may fill before the first checkpoint.
-            isSpareRequested = true;
+        if (spareAllocator.pollNewDemand()) {
             pipeline.startNextStep();
         }
         return buffer.getDirtyBytes();

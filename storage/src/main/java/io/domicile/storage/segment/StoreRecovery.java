@@ -121,6 +121,9 @@ final class StoreRecovery {
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex(isCopy);
+        space.setCustomerCount(recovery.index.getCustomers().size());
+        // The number of customers decides how many of the unlisted files stay as spares.
+        slots.forEach(files::releaseFile);
         space.measureSpace();
 
         return new Result(
@@ -133,6 +136,7 @@ final class StoreRecovery {
                 recovery.damage);
     }
 
+    /** Removes the slots of the listed segments from {@code unlistedSlots}, and zeroes the files of the others. */
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
         for (Segment segment : List.copyOf(log.getSegments())) {
             if (unlistedSlots.contains(segment.slot) && getFileSize(disk, segment.slot) >= segment.sizeBytes) {
@@ -148,7 +152,6 @@ final class StoreRecovery {
         }
         for (int slot : unlistedSlots) {
             files.clearRange(slot, 0, files.openFile(slot, null).getSizeBytes());
-            files.releaseFile(slot);
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disk use, merging, large customers and the full disk. */
@@ -188,6 +189,38 @@ class SegmentStoreSpaceTest {
         assertThat(disk.containsBytes(VALUE.getBytes(UTF_8))).isFalse();
         simulation.scheduler.runUntilIdle();
         assertThat(store.hasCapacity()).isTrue();
+    }
+
+    /** Like a drain, which removes one partition after another while a checkpoint waits. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    void removesManyCustomersOnFullDisk(int recordCount, boolean restarts) {
+        List<Digest> digests =
+                IntStream.range(0, 3000).mapToObj(TestRecords::createDigest).toList();
+        digests.forEach(digest -> applyMutations(digest, createRecords(0, recordCount)));
+        checkpointAndFinishWork();
+        if (restarts) {
+            disk.setCapacityBytes(0);
+            store = simulation.reopenAfterCrash();
+        }
+        digests.stream().limit(500).forEach(digest -> applyMutations(digest, createRecords(1, 2)));
+        disk.setCapacityBytes(0);
+        AtomicBoolean durable = new AtomicBoolean();
+        store.checkpoint(() -> durable.set(true));
+        simulation.scheduler.runUntilIdle();
+        assertThat(durable).isFalse();
+
+        List<Digest> sorted = digests.stream().sorted().toList();
+        for (int index = 0; index < sorted.size(); index += 100) {
+            store.removeCustomers(sorted.get(index), sorted.get(index + 99));
+            simulation.awaitCallback(store::purge);
+        }
+        simulation.scheduler.runUntilIdle();
+
+        assertThat(durable).isTrue();
+        assertThat(disk.containsBytes(VALUE.getBytes(UTF_8))).isFalse();
+        assertThat(simulation.reopenAfterCrash().listCustomers(Digest.MIN, Digest.MAX, 1))
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.file;
 
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.segment.format.Descriptor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -17,6 +18,10 @@ public final class DiskSpace {
     private final LongSupplier nanoClock;
     private volatile long usableBytes;
     private volatile long spareBytes;
+
+    /** What the removal of all customers would append. */
+    private volatile long removalBytes;
+
     /** The argument of the last {@link #hasRoomFor} that measured. */
     private long measuredByteCount;
 
@@ -40,6 +45,20 @@ public final class DiskSpace {
         spareBytes = files.getSpareCount() * segmentBytes;
     }
 
+    /** Sizes the reserve of purges. */
+    public void setCustomerCount(int customerCount) {
+        long newRemovalBytes = (long) Descriptor.REMOVAL_BYTES * customerCount;
+        if (newRemovalBytes != removalBytes) {
+            removalBytes = newRemovalBytes;
+            files.setRequiredSpareCount(Math.toIntExact(Math.ceilDiv(getPurgeReserveBytes(), segmentBytes)));
+        }
+    }
+
+    /** Returns the space for the descriptors of erasures, and of a drain, which removes every customer. */
+    public long getPurgeReserveBytes() {
+        return segmentBytes / 2 + removalBytes;
+    }
+
     public boolean hasRoomFor(long byteCount) {
         long requiredBytes = computeRequiredBytes(byteCount);
         // Other writers may fill the disk while changes accumulate and no step runs.
@@ -59,7 +78,7 @@ public final class DiskSpace {
     }
 
     private long computeRequiredBytes(long byteCount) {
-        return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes - spareBytes;
+        return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes + removalBytes - spareBytes;
     }
 
     /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentFiles implements AutoCloseable {
     private static final String PREFIX = "segment-";
     private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,4})");
-    private static final int MAX_SPARE_COUNT = 2;
+    private static final int MAX_STALE_SPARE_COUNT = 2;
     private static final int TRANSFER_BYTES = 256 << 10;
     private static final int LOAD_BUFFER_BYTES = 64 << 10;
 
@@ -57,6 +57,7 @@ public final class SegmentFiles implements AutoCloseable {
     /** By slot. */
     private final Map<Integer, StaleRange> staleRanges = new TreeMap<>();
 
+    private volatile int requiredSpareCount;
     private long writtenBytes;
 
     /** The files with writes since the last writeback, and the size of those writes. */
@@ -180,13 +181,29 @@ public final class SegmentFiles implements AutoCloseable {
         return true;
     }
 
-    /** Adds a spare file if the disk has room. */
-    void allocateSpare(int sizeBytes) {
+    /** Adds a spare file. Returns false if the disk is full. */
+    boolean allocateSpare(int sizeBytes) {
         int slot = findFreeSlot();
-        if (allocateDurably(slot, sizeBytes)) {
-            occupiedSlots.set(slot);
-            spareSlots.set(slot);
+        if (!allocateDurably(slot, sizeBytes)) {
+            return false;
         }
+        occupiedSlots.set(slot);
+        spareSlots.set(slot);
+        return true;
+    }
+
+    /** Any thread may call it. */
+    void setRequiredSpareCount(int count) {
+        requiredSpareCount = count;
+    }
+
+    /** Returns how many spares hold the {@linkplain DiskSpace#getPurgeReserveBytes reserve of purges}. Any thread may call it. */
+    public int getRequiredSpareCount() {
+        return requiredSpareCount;
+    }
+
+    private int getMaxSpareCount() {
+        return Math.max(MAX_STALE_SPARE_COUNT, requiredSpareCount + 1);
     }
 
     /** Returns the number of segment files, without zeroed spares. Any thread may call it. */
@@ -200,14 +217,14 @@ public final class SegmentFiles implements AutoCloseable {
 
     /** Returns whether {@link #recycleFile} has a use for another file. */
     public boolean needsStaleSpare() {
-        return staleSpareSlots.cardinality() < MAX_SPARE_COUNT;
+        return staleSpareSlots.cardinality() < MAX_STALE_SPARE_COUNT;
     }
 
     /** Keeps a file that the manifest no longer lists as a spare, without zeroing it. */
     public void recycleFile(int slot, StaleRange range) {
         staleSpareSlots.set(slot);
         staleRanges.put(slot, range);
-        if (getSpareCount() > MAX_SPARE_COUNT) {
+        if (getSpareCount() > getMaxSpareCount()) {
             deleteFile(spareSlots.nextSetBit(0));
         }
     }
@@ -296,7 +313,7 @@ public final class SegmentFiles implements AutoCloseable {
         } finally {
             releaseLock.writeLock().unlock();
         }
-        if (getSpareCount() < MAX_SPARE_COUNT) {
+        if (getSpareCount() < getMaxSpareCount()) {
             spareSlots.set(slot);
         } else {
             deleteFile(slot);

@@ -100,11 +100,10 @@ public final class SegmentLog {
         return head == null ? 0 : Math.max(0, head.getFreeBytes());
     }
 
-    /** Adds a spare file and its row in the manifest, if the disk has room. */
-    public void allocateSpare() {
-        if (manifestFiles.reserveSpace(segments.size() + 1)) {
-            files.allocateSpare(segmentBytes);
-        }
+    /** Adds a spare file and its row in the manifest. Returns false if the disk is full. */
+    public boolean allocateSpare() {
+        return manifestFiles.reserveSpace(segments.size() + files.getSpareCount() + 1)
+                && files.allocateSpare(segmentBytes);
     }
 
     /** Returns the result of the last {@link #measureLiveBytes}, which each commit calls. Any thread may call it. */

@@ -31,6 +31,10 @@ public record Descriptor(
         boolean everRemoved,
         boolean damaged) {
     private static final int FIXED_BODY_BYTES = 28;
+
+    /** The length for a customer that was removed. */
+    public static final int REMOVAL_BYTES = Address.alignUp(FooterEntry.HEADER_BYTES + FIXED_BODY_BYTES);
+
     private static final int EVER_REMOVED = 1;
     private static final int DAMAGED = 2;
     private static final int HAS_DELTA_FLOOR = 4;

@@ -63,6 +63,7 @@ public final class CustomerIndex {
     private final Node separators = new Node();
 
     private Node[] leaves;
+    private int entryCount;
 
     /** Entries never leave the index, so neither of these two needs invalidation. */
     private LookupCache cache;
@@ -72,6 +73,7 @@ public final class CustomerIndex {
 
     /** {@code highs} has the high half of each digest of {@code sortedCustomers}. */
     CustomerIndex(Customer[] sortedCustomers, long[] highs) {
+        entryCount = highs.length;
         int leafCount = Math.max(1, Math.ceilDiv(highs.length, LOADED_LEAF_SIZE));
         leaves = new Node[Integer.highestOneBit(2 * leafCount - 1)];
         for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
@@ -90,6 +92,11 @@ public final class CustomerIndex {
         }
         cache = new LookupCache(
                 Math.clamp((long) CACHE_SLOTS_PER_LEAF * (leaves.length / 2), LookupCache.WAY_COUNT, MAX_CACHE_SLOTS));
+    }
+
+    /** Counts removed customers too. */
+    public int getEntryCount() {
+        return entryCount;
     }
 
     public @Nullable Customer find(Digest digest) {
@@ -141,6 +148,7 @@ public final class CustomerIndex {
         int index = leaf.countAtMost(digest.high(), digest.low());
         Customer customer = new Customer(digest.high(), digest.low());
         leaf.insertAt(index, customer);
+        entryCount++;
         if (leaf.size == LEAF_CAPACITY) {
             splitLeaf(leafIndex);
         }

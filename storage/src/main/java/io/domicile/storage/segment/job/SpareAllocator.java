@@ -1,19 +1,28 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.storage.schedule.BackgroundWork;
-import io.domicile.storage.segment.index.ChangeBuffer;
+import io.domicile.storage.segment.index.CustomerIndex;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a spare file in a store that has data, so that erasure and cleaning continue when others fill the disk. */
+/** Keeps spare files in a store that has data, so that erasure and cleaning continue when others fill the disk. */
 public final class SpareAllocator implements Job {
     private final Storage storage;
-    private final ChangeBuffer buffer;
-    /** Limits the attempts to one per segment, since a failed one would otherwise repeat at once. */
-    private long attemptedHeadId = -1;
+    private final CustomerIndex index;
+    private int announcedSpareCount;
 
-    public SpareAllocator(Storage storage, ChangeBuffer buffer) {
-        this.buffer = buffer;
+    /** Limits the failed attempts to one per segment, since they would otherwise repeat at once. */
+    private long failedHeadId = -1;
+
+    public SpareAllocator(Storage storage, CustomerIndex index) {
+        this.index = index;
         this.storage = storage;
+    }
+
+    /** Returns whether more spares are required than at the last call. The disk may fill before the next checkpoint. */
+    public boolean pollNewDemand() {
+        int previousCount = announcedSpareCount;
+        announcedSpareCount = updateRequiredCount();
+        return announcedSpareCount > previousCount;
     }
 
     @Override
@@ -23,17 +32,24 @@ public final class SpareAllocator implements Job {
 
     @Override
     public @Nullable Step planStep(int stepBytes) {
-        boolean isEmpty = storage.log().getHeadId() == 0 && buffer.getUnwrittenBytes() == 0;
-        if (isEmpty
-                || storage.files().getSpareCount() > 0
-                || storage.log().getHeadId() == attemptedHeadId
-                || !storage.space().checkSegmentSpace(storage.settings().segmentBytes())) {
+        int spareCount = storage.files().getSpareCount();
+        if (spareCount >= updateRequiredCount()
+                || storage.log().getHeadId() == failedHeadId
+                || !storage.space()
+                        .checkSegmentSpace(
+                                (spareCount + 1L) * storage.settings().segmentBytes())) {
             return null;
         }
-        attemptedHeadId = storage.log().getHeadId();
         return () -> {
-            storage.log().allocateSpare();
+            if (!storage.log().allocateSpare()) {
+                failedHeadId = storage.log().getHeadId();
+            }
             return () -> {};
         };
+    }
+
+    private int updateRequiredCount() {
+        storage.space().setCustomerCount(index.getEntryCount());
+        return storage.files().getRequiredSpareCount();
     }
 }

@@ -37,9 +37,9 @@ public record Storage(
         return space.checkSegmentSpace(addOverhead(byteCount) - log.getFreeHeadBytes());
     }
 
-    /** Like {@link #canAppend}, but leaves half a segment for the descriptors of purges. */
+    /** Like {@link #canAppend}, but leaves the reserve of purges. */
     boolean canAppendBesidePurges(long byteCount) {
-        return space.checkSegmentSpace(addOverhead(byteCount) + settings.segmentBytes() / 2 - log.getFreeHeadBytes());
+        return space.checkSegmentSpace(addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes());
     }
 
     private static long addOverhead(long byteCount) {
