@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,14 @@ public record NodeConfig(
     /** Writes the configuration with its paths as they are, so relative paths stay relative. */
     public void write(Path file) throws IOException {
         DataDirectory.replaceFile(file, StrictJson.encodeIndented(this));
+    }
+
+    /** Returns the files that a start reads, other than this one and those in the data directory. */
+    public List<Path> listInputFiles() {
+        return Stream.concat(
+                        Stream.of(topologyFile, clusterSecretFile, caFile, certFile, keyFile),
+                        foreignCaFiles.values().stream())
+                .toList();
     }
 
     private NodeConfig resolvePaths(Path file) {

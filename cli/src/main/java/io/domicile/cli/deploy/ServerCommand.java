@@ -3,6 +3,7 @@ package io.domicile.cli.deploy;
 import io.domicile.server.DomicileServer;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.memory.HeapSizer;
+import io.domicile.storage.directory.StartupSync;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -33,6 +34,7 @@ public final class ServerCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.read(configFile);
         HeapSizer.startSizing(config.dataDirectory());
         VolumeCheck.requireErasableVolume(configFile);
+        StartupSync.syncConfiguration(configFile, config.listInputFiles());
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
         DomicileServer server = DomicileServer.start(config, restored);
         server.addShutdownHook();

@@ -156,8 +156,8 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /**
-     * Locks a directory until {@link #close}. An empty or missing one becomes an untrusted disk with a random id. One of
-     * another node, of another format version or with unrelated files is refused and left unchanged.
+     * Locks a directory until {@link #close}, and makes its contents durable. An empty or missing one becomes an untrusted disk
+     * with a random id. One of another node, of another format version or with unrelated files is refused and left unchanged.
      *
      * @param restored the operator says that the disk may have been rolled back, so it becomes untrusted
      */
@@ -169,6 +169,7 @@ public final class DataDirectory implements AutoCloseable {
             try {
                 DiskLabel label = readMatchingLabel(path, stamp)
                         .orElseGet(() -> new DiskLabel(stamp, generateDiskId(), List.of()));
+                StartupSync.syncDataDirectory(lock.directory);
                 TrustMarker marker = new TrustMarker(lock.directory);
                 boolean untrusted = restored || !marker.isValid() || !hasAllStores(lock.directory, stamp);
                 if (untrusted) {

@@ -89,13 +89,47 @@ class SystemCallFailureTest {
         "store/segment, pread64",
         "log/segment, access",
         "store/present, access",
-        "anchor, statx"
+        "anchor, statx",
+        "label, fsync",
+        "store/segment, fsync"
     })
     void persistentErrorStopsTheOpenAndKeepsTheData(String pathPart, String systemCall) throws Exception {
         String output = runChild(pathPart, systemCall, "error=EIO");
 
         checkShard(dataDirectory);
         assertThat(output).contains(pathPart, "Input/output error");
+    }
+
+    /** A restore with {@code cp} leaves all of these in the page cache only, also the files that a node never writes again. */
+    @Test
+    void openSyncsEveryFileAndDirectoryBeforeItsFirstChange() throws Exception {
+        Files.writeString(dataDirectory.resolve("topology.json"), "{}");
+        Files.writeString(Files.createDirectory(dataDirectory.resolve("audit")).resolve("audit.jsonl"), "{}");
+        List<Path> expectedPaths = new ArrayList<>(List.of(temporaryDirectory, temporaryDirectory.getParent()));
+        expectedPaths.addAll(listPaths());
+        Path lockFile = dataDirectory.resolve(DataDirectory.LOCK_NAME);
+        expectedPaths.remove(lockFile);
+
+        assertThat(traceChild(List.of("--trace=fsync,rename", "--decode-fds=path")))
+                .endsWith(SUCCESS_OUTPUT);
+
+        // The renewal of the trust marker is the first change.
+        String trace = Files.readString(temporaryDirectory.resolve("trace"));
+        assertThat(trace.substring(0, trace.indexOf("rename(")))
+                .contains(expectedPaths.stream().map(path -> "<" + path + ">").toList())
+                .doesNotContain("<" + lockFile + ">");
+    }
+
+    @Test
+    void openIgnoresPipesAndBrokenLinks() throws Exception {
+        assertThat(new ProcessBuilder("mkfifo", dataDirectory.resolve("pipe").toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Files.createSymbolicLink(dataDirectory.resolve("dangling"), Path.of("missing"));
+        Files.createSymbolicLink(dataDirectory.resolve("loop"), dataDirectory);
+
+        checkShard(dataDirectory);
     }
 
     @Test
@@ -134,16 +168,22 @@ class SystemCallFailureTest {
 
     /** Applies {@code injection} to the calls on the files whose path contains {@code pathPart}. Returns the output. */
     private String runChild(String pathPart, String systemCall, String injection) throws Exception {
+        List<String> options =
+                new ArrayList<>(List.of("--trace=" + systemCall, "--inject=" + systemCall + ":" + injection));
+        listPaths().stream()
+                .filter(path -> path.toString().contains(pathPart))
+                .forEach(path -> options.add("--trace-path=" + path));
+        return traceChild(options);
+    }
+
+    /** Runs the child under strace with {@code options}. Returns the output. */
+    private String traceChild(List<String> options) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 STRACE.toString(),
                 "--follow-forks",
                 "--seccomp-bpf",
-                "--output=" + temporaryDirectory.resolve("trace"),
-                "--trace=" + systemCall,
-                "--inject=" + systemCall + ":" + injection));
-        listPaths().stream()
-                .filter(path -> path.toString().contains(pathPart))
-                .forEach(path -> command.add("--trace-path=" + path));
+                "--output=" + temporaryDirectory.resolve("trace")));
+        command.addAll(options);
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
