@@ -5,6 +5,7 @@ import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Permission;
 import io.domicile.server.limits.MemoryBudget;
+import io.domicile.server.limits.ResultSizeEstimate;
 import io.domicile.server.limits.TransferQueue;
 import io.domicile.transport.Identity;
 import io.netty.channel.Channel;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 /**
  * Charges the large requests of one connection to its user before they run. The size of a result is not known in advance, so
  * a request first runs with a limit on it. If the shard refuses that, the request is large, and runs again in its turn.
- * Below that limit, a request is charged its body and the size of the connection's previous result.
+ * Below that limit, a request is charged its body and the larger of the connection's previous result and its user's average.
  */
 final class FairExecutor implements RequestExecutor {
     static final int MAX_SMALL_BYTES = 256 << 10;
@@ -40,6 +41,7 @@ final class FairExecutor implements RequestExecutor {
     private final TransferQueue transfers;
     private final Channel channel;
     private final MemoryBudget.Account account;
+    private final ResultSizeEstimate userEstimate;
     private volatile int previousResultBytes;
 
     FairExecutor(RequestExecutor delegate, TransferQueue transfers, Channel channel, MemoryBudget.Account account) {
@@ -47,6 +49,7 @@ final class FairExecutor implements RequestExecutor {
         this.transfers = transfers;
         this.channel = channel;
         this.account = account;
+        this.userEstimate = transfers.getResultSizeEstimate(account);
     }
 
     @Override
@@ -62,9 +65,11 @@ final class FairExecutor implements RequestExecutor {
             return executeSmallRequest(caller, head, body, startNanos, body.length);
         }
         head.setMaxReadBytes(MAX_SMALL_BYTES);
-        return executeSmallRequest(caller, head, body, startNanos, body.length + previousResultBytes)
+        int resultBytes = Math.max(previousResultBytes, userEstimate.getBytes());
+        return executeSmallRequest(caller, head, body, startNanos, body.length + resultBytes)
                 .thenApply(response -> {
                     previousResultBytes = response.content().readableBytes();
+                    userEstimate.recordResult(previousResultBytes);
                     return response;
                 })
                 .exceptionallyCompose(error -> getCause(error) instanceof DomicileException failure

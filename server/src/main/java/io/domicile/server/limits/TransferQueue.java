@@ -34,6 +34,12 @@ public final class TransferQueue {
     private record QueueKey(String user, boolean isLarge) {}
 
     private final Map<QueueKey, User> usersByKey = new HashMap<>();
+    private final Map<String, ResultSizeEstimate> estimatesByUser = new HashMap<>();
+
+    /** Returns the estimate that all connections of the user of {@code account} share. */
+    public synchronized ResultSizeEstimate getResultSizeEstimate(MemoryBudget.Account account) {
+        return estimatesByUser.computeIfAbsent(account.getUser(), _ -> new ResultSizeEstimate());
+    }
 
     /**
      * Runs {@code request} on the event loop of {@code channel}, which must be the calling thread, once {@code account} has

@@ -385,9 +385,39 @@ class HttpConnectionTest {
         channels.forEach(EmbeddedChannel::runPendingTasks);
         assertThat(calls).hasSize(10);
 
-        sendText(GET);
+        sendText(PUT + "Content-Length: 2\r\n\r\nv1");
         assertThat(calls).as("a request without a charge does not wait").hasSize(11);
         channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 64", "1, 250000, 9", "1, 100, 299"})
+    void chargesTheFirstReadOfAConnectionByTheResultsOfItsUser(int resultCount, int resultBytes, int expectedCount) {
+        List<EmbeddedChannel> channels = openReadingConnections(resultCount, resultBytes);
+        for (int index = 0; index < 299; index++) {
+            channels.add(new EmbeddedChannel());
+            addConnection(channels.getLast());
+            sendOnAll(List.of(channels.getLast()), GET);
+        }
+        int runningCount = calls.size();
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+
+        assertThat(runningCount).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void limitsReadsThatAlternateBetweenSmallAndMediumResults() {
+        List<EmbeddedChannel> channels = openReadingConnections(300, 250_000);
+        sendOnAll(channels.subList(0, 1), GET);
+        completeLastCall(new byte[1]);
+        assertThat(readOutput(channels.getFirst())).startsWith("HTTP/1.1 200");
+        calls.clear();
+
+        sendOnAll(channels.reversed(), GET);
+        int runningCount = calls.size();
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+
+        assertThat(runningCount).isEqualTo(9);
     }
 
     @Test
