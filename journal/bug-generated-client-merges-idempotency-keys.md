@@ -6,12 +6,11 @@
 
 **Cause.** The JDK's `Http1Request` encodes headers as US-ASCII, so both keys become `pago-?`.
 
-**Fix.** `ClientDefects` refuses a key with `?` from the Java libraries. The first version exempted quoted keys and recommended
-quotes. A model that tested the fix showed that quoted keys merge as well.
+**Fix.** `ClientDefects` refuses every key with `?`. A corrupted key has exactly the bytes of a key with a literal `?`, so no node can tell the two apart.
 
-**Open.** A Java caller that overrides `User-Agent` sends exactly the bytes of a correct program that repeats a request with the
-key `pago-?`. No node can tell the two apart, and refusing both would break that program.
+Two narrower versions failed, each shown by a model that tested it. The first exempted quoted keys, which merge as well. The second
+refused only three `User-Agent` values. Reactor Netty, Jetty, Apache's asynchronous client and any program with its own `User-Agent` still lost a payment.
 
-**Cost.** A Java program whose keys contain a literal `?` must set its own `User-Agent`.
+**Cost.** An HTTP program whose keys contain a literal `?` must change them. The changelog has the step.
 
-**Test.** `HttpConnectionTest.refusesAnIdempotencyKeyWithAReplacedCharacter`. `refusesAReplacedCharacterFromAJavaCallerWithACustomUserAgent` is expected to fail.
+**Test.** `HttpConnectionTest.refusesAnIdempotencyKeyWithAReplacedCharacter` and `refusesAReplacedCharacterFromAJavaCallerWithACustomUserAgent`.

@@ -13,7 +13,7 @@ With the same load on three CPUs, the median is 46 ms (one run).
 **Cost.** One user runs at most 9 requests of 250,000 bytes, or 128 of 16 KiB, at a time on a node. Others wait, and get 429 after 3 s,
 also if the running ones wait for an unavailable shard. While a user's average result exceeds 16 KiB, its small reads wait too.
 
-The first fix used only the connection's previous result, and narrowed the test to that. A model that reviewed it pointed out that one request per connection,
-or alternating sizes, still had no limit.
+The first fix used only the connection's previous result, and narrowed the test to that. A model that reviewed it pointed out that the first read
+of a connection still had no limit.
 
 **Test.** `HttpConnectionTest.limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers`, and the four tests after it.

@@ -9,8 +9,6 @@ import java.util.regex.Pattern;
 /** Refuses the requests that a known HTTP library has corrupted without telling its caller. */
 final class ClientDefects {
     private static final String JDK_USER_AGENT = "Java-http-client/";
-    private static final Pattern REPLACING_USER_AGENT =
-            Pattern.compile(JDK_USER_AGENT + "|Apache-HttpClient/|OpenAPI-Generator/[^/]*+/java$");
 
     /** A JSON string that holds an absolute Unix, drive or UNC path. */
     private static final Pattern SERIALIZED_FILE =
@@ -36,10 +34,8 @@ final class ClientDefects {
 
     /** Throws {@code invalid_argument} if the key may have lost characters. */
     static void checkIdempotencyKey(HttpHeaders headers) {
-        String key = headers.get("Idempotency-Key", "");
-        if (key.contains("?")
-                && REPLACING_USER_AGENT.matcher(headers.get("User-Agent", "")).lookingAt()) {
-            throw reportInvalid("Idempotency-Key contains '?', which this User-Agent sends for a non-ASCII character;"
+        if (headers.get("Idempotency-Key", "").contains("?")) {
+            throw reportInvalid("Idempotency-Key contains '?', which HTTP libraries send for a non-ASCII character;"
                     + " use an ASCII key without '?'");
         }
     }

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -352,7 +351,7 @@ class HttpConnectionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Java-http-client/25", "Apache-HttpClient/5.2", "OpenAPI-Generator/1/java"})
+    @ValueSource(strings = {"Java-http-client/25", "Apache-HttpClient/5.2", "OpenAPI-Generator/1/java", "Jetty/12"})
     void refusesAnIdempotencyKeyWithAReplacedCharacter(String userAgent) {
         assertThat(sendKey(userAgent, "pay-?")).startsWith("HTTP/1.1 400").contains("non-ASCII");
         assertThat(sendKey(userAgent, "\"pay-?\"")).startsWith("HTTP/1.1 400");
@@ -360,15 +359,12 @@ class HttpConnectionTest {
     }
 
     @Test
-    void acceptsALiteralQuestionMarkInAnIdempotencyKey() {
-        sendKey("curl/8", "pay-?");
-        completeLastCall();
-        sendKey("curl/8", "\"pay-?\"");
-        assertThat(calls).hasSize(2);
+    void acceptsAnEncodedQuestionMarkInAnIdempotencyKey() {
+        sendKey("curl/8", "pay-%3F");
+        assertThat(calls).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail("a custom User-Agent hides the library that replaced the character")
     void refusesAReplacedCharacterFromAJavaCallerWithACustomUserAgent() {
         String key = new String("pago-é".getBytes(US_ASCII), US_ASCII);
 
