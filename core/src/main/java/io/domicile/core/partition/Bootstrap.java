@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The witnesses of three nodes confirm a bootstrap, which they no longer do once a disk with state is lost. So the disks
  * store the confirmation, and each takes its first state only after another replica of each of its partitions has stored it.
+ *
+ * <p>A witness's record from before release 0.3.0 does not say whether the disk had state. A partition needs all three nodes to
+ * form, so such records prevent the confirmation only if each of the three has one.
  */
 public final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -37,6 +40,7 @@ public final class Bootstrap {
     private final Session session;
     private final Partitions partitions;
     private final BooleanSupplier isConfirmedAsNew;
+    private final BooleanSupplier hasOtherLineage;
 
     /** By partition index, the last reply that reported an empty replica. */
     private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
@@ -51,8 +55,19 @@ public final class Bootstrap {
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
-    /** {@code isConfirmedAsNew} tells whether all witnesses have answered that this node has lost no state. */
-    public Bootstrap(LocalShard localShard, Session session, Partitions partitions, BooleanSupplier isConfirmedAsNew) {
+    /**
+     * Creates the bootstrap.
+     *
+     * @param isConfirmedAsNew whether all witnesses have answered, and none knows that this node has lost state
+     * @param hasOtherLineage whether a witness remembers another disk or lineage of this node
+     */
+    public Bootstrap(
+            LocalShard localShard,
+            Session session,
+            Partitions partitions,
+            BooleanSupplier isConfirmedAsNew,
+            BooleanSupplier hasOtherLineage) {
+        this.hasOtherLineage = hasOtherLineage;
         this.isConfirmedAsNew = isConfirmedAsNew;
         this.localShard = localShard;
         this.session = session;
@@ -101,6 +116,7 @@ public final class Bootstrap {
                 .setQueryId(query.getQueryId())
                 .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
                 .setConfirmedAsNew(isConfirmedAsNew.getAsBoolean())
+                .setHasOtherLineage(hasOtherLineage.getAsBoolean())
                 .setBootstrapConfirmed(isBootstrapConfirmed())
                 .setNewCluster(isFormattedForNewCluster())
                 .addAllFirstHolders(listFirstHolders(partition));
@@ -130,7 +146,7 @@ public final class Bootstrap {
                 && previous.replicaId() != from.id()
                 && previous.body().getQueryId() == reply.getQueryId()
                 && (isFromNewDisk(previous.body()) || isFromNewDisk(reply))
-                && checkWitnesses()
+                && checkWitnesses(previous.body(), reply)
                 && ((previous.body().getConfirmedAsNew() && reply.getConfirmedAsNew()) || isBootstrapConfirmed())) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
@@ -147,15 +163,20 @@ public final class Bootstrap {
     }
 
     /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */
-    private boolean checkWitnesses() {
-        if (!isConfirmedAsNew.getAsBoolean() && !hasLoggedWait) {
+    private boolean checkWitnesses(BootstrapReply firstReply, BootstrapReply secondReply) {
+        boolean mayHaveFormed = hasOtherLineage.getAsBoolean()
+                && firstReply.getHasOtherLineage()
+                && secondReply.getHasOtherLineage()
+                && !isBootstrapConfirmed();
+        boolean isConfirmed = isConfirmedAsNew.getAsBoolean() && !mayHaveFormed;
+        if (!isConfirmed && !hasLoggedWait) {
             hasLoggedWait = true;
             LOG.warn(
                     "{}: a new jurisdiction serves only once the other jurisdictions have confirmed that it never had"
                             + " data; start their nodes, and check the border ports",
                     localShard);
         }
-        return isConfirmedAsNew.getAsBoolean();
+        return isConfirmed;
     }
 
     private static boolean isFromNewDisk(BootstrapReply reply) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ends when a report names it as its parent, or the peers have accepted another one.
  *
  * <p>A node whose disk has had state does not belong to a new cluster, so its bootstrap on another disk is stale too.
+ * Releases before 0.3.0 also recorded empty disks and allowed a second bootstrap, so their records prove neither.
  */
 public final class WitnessedDisks {
     private static final int MAX_LINEAGES_PER_NODE = 64;
@@ -57,15 +58,22 @@ public final class WitnessedDisks {
                 .setLineageId(report.getLineageId())
                 .setSession(report.getSession())
                 .setDurablePosition(report.getDurablePosition())
+                .setHadState(!report.getEmpty())
                 .build();
         WitnessedDisk known = findDisk(new Key(reported));
         boolean isRolledBack = known != null
                 && known.getSession() != report.getSession()
                 && report.getStartPosition() < known.getDurablePosition();
         List<Key> knownKeys = listKeys(nodeId);
-        reply.setKnowsOtherState(knownKeys.stream().anyMatch(key -> !key.equals(new Key(reported)) && isReported(key)));
+        List<Key> otherKeys = knownKeys.stream()
+                .filter(key -> !key.equals(new Key(reported)) && isReported(key))
+                .toList();
+        reply.setKnowsOtherLineage(!otherKeys.isEmpty());
+        reply.setKnowsOtherState(otherKeys.stream().anyMatch(this::hasDiskHadState));
         // Only a node's first disk has a lineage without a parent. Any other is from a repeated bootstrap.
-        boolean precedesKnownLineages = known == null && !report.hasParentLineageId() && !knownKeys.isEmpty();
+        boolean precedesKnownLineages = known == null
+                && !report.hasParentLineageId()
+                && knownKeys.stream().anyMatch(key -> key.diskId() == report.getDiskId() || hasDiskHadState(key));
         if (isRolledBack || precedesKnownLineages) {
             counters.count(Counter.STALE_DISKS_DETECTED);
             return reply.setStale(true);
@@ -107,10 +115,22 @@ public final class WitnessedDisks {
     private void raisePosition(WitnessedDisk disk) {
         Key key = new Key(disk);
         WitnessedDisk known = findDisk(key);
-        if (known == null || known.getDurablePosition() < disk.getDurablePosition()) {
-            unsavedDisks.put(key, disk);
-            restoreDisk(disk);
+        WitnessedDisk latest = known == null || known.getDurablePosition() < disk.getDurablePosition() ? disk : known;
+        WitnessedDisk merged = latest.toBuilder()
+                .setHadState(disk.getHadState() || (known != null && known.getHadState()))
+                .build();
+        if (!merged.equals(known)) {
+            unsavedDisks.put(key, merged);
+            restoreDisk(merged);
         }
+    }
+
+    /** Returns whether any lineage of the disk of {@code key} has reported replicated state. */
+    private boolean hasDiskHadState(Key key) {
+        return listKeys(key.nodeId()).stream()
+                .filter(other -> other.diskId() == key.diskId())
+                .map(this::findDisk)
+                .anyMatch(disk -> disk != null && disk.getHadState());
     }
 
     /** Returns whether every lineage that follows {@code key} in {@code keys} has ended. */

@@ -46,6 +46,7 @@ public final class Witnesses {
 
     private List<Integer> presentWitnessIds = List.of();
     private boolean knowsLostState;
+    private boolean knowsOtherLineage;
     private long reportedSession;
     private long nextRoundMillis;
 
@@ -97,6 +98,11 @@ public final class Witnesses {
         return session.isConfirmedByWitnesses() && !knowsLostState;
     }
 
+    /** Returns whether a witness remembers another disk or lineage of this node, with or without state. */
+    public boolean knowsOtherLineage() {
+        return knowsOtherLineage;
+    }
+
     /** Follows a change of the topology. */
     public void updateWitnesses() {
         List<List<Integer>> sequences =
@@ -143,6 +149,7 @@ public final class Witnesses {
                 .takeWhile(_ -> witnessedDiskIds.size() < MAX_WITNESSED_DISK_COUNT)
                 .forEach(witnessedDiskIds::add);
         knowsLostState |= reply.getKnowsOtherState();
+        knowsOtherLineage |= reply.getKnowsOtherLineage();
         if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
         } else if (session.isSettled() || knowsAllWitnesses(nodeId, reply)) {

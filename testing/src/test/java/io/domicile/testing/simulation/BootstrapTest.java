@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.WitnessedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -310,6 +313,80 @@ class BootstrapTest {
 
                     assertFormed(script, EU);
                 });
+    }
+
+    /** Release 0.2.0 reported the first {@code startedCount} nodes on other disks, before the last one had ever started. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void jurisdictionThatNeverFormedBeforeUpgradeCanBootstrapOnOtherDisks(int startedCount) {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    bootstrapAfterLegacyReports(script, startedCount);
+
+                    assertFormed(script, EU);
+                });
+    }
+
+    @Test
+    void jurisdictionThatMayHaveFormedBeforeUpgradeCreatesNoPartition() {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    bootstrapAfterLegacyReports(script, Topology.REGION_COUNT);
+
+                    assertThat(script.cluster.listNodes(EU)).allMatch(node -> countFoundedGroups(script, node) == 0);
+                });
+    }
+
+    /** Release 0.2.0 founded the jurisdiction a second time while one witness was down. */
+    @Test
+    void witnessOfEarlierInstallationDistrustsNoDiskAtUpgrade() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            SimulatedNode witness = script.getNode(US, 0);
+            nodes.forEach(node -> node.holdDown(false));
+            restartOnEmptyDisk(witness);
+            script.runForMillis(5_000);
+            installLegacyReports(script, List.of(witness), nodes);
+
+            nodes.forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            assertThat(nodes).noneMatch(node -> node.getDevice().wasEverDistrusted);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    private static void bootstrapAfterLegacyReports(FaultScript script, int reportedCount) {
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        nodes.forEach(node -> node.holdDown(true));
+        script.runForMillis(5_000);
+        for (int jurisdiction : List.of(US, BR)) {
+            installLegacyReports(script, script.cluster.listNodes(jurisdiction), nodes.subList(0, reportedCount));
+        }
+        nodes.forEach(SimulatedNode::release);
+        script.runForMillis(10_000);
+    }
+
+    /** Restarts {@code witnesses} with the records that release 0.2.0 wrote for another disk of each of {@code nodes}. */
+    private static void installLegacyReports(
+            FaultScript script, List<SimulatedNode> witnesses, List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            LogRecord record = LogRecord.newBuilder()
+                    .setWitnessedDisk(WitnessedDisk.newBuilder()
+                            .setNodeId(node.nodeId)
+                            .setDiskId(node.getDevice().diskId + 1)
+                            .setSession(1)
+                            .setDurablePosition(100))
+                    .build();
+            for (SimulatedNode witness : witnesses) {
+                SimulatedShard shard = witness.findShard(0);
+                shard.execute(() -> shard.log.append(new Slice().wrap(record.toByteArray())));
+            }
+        }
+        script.runForMillis(100);
+        witnesses.forEach(witness -> witness.holdDown(false));
+        witnesses.forEach(SimulatedNode::release);
+        script.runForMillis(1_000);
     }
 
     /** Gives the regions of {@code br} from {@code firstRegion} on a second node. */
