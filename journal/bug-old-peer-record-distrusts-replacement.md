@@ -33,3 +33,6 @@ A second attempt, on paper, looked for evidence outside the two regions:
 
 - The witnesses order a node's disks by their last report. But if the stale disk 2 of the second history started once under 0.2.0 without meeting the peer, they have the order of the first, and writes would be lost.
 - The peer could withhold its verdict until the third region confirms the disk. That avoids the recovery, but waits for the same region, and for ever if that is destroyed.
+
+A third attempt, on paper, tried the fix of the [second installation](bug-upgrade-distrusts-second-installation.md), which lets a record of the old format give no verdict.
+Here that trusts disk 2 in the second history. The peer's terms and votes do not separate the histories either, since disk 1 need not lead or ask for a vote after its return.
