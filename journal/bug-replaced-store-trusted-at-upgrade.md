@@ -56,3 +56,23 @@ Release 0.1.0 renewed no marker, and its cleaner can commit last. That ends with
 
 **Cost.** The upgrade needs the `touch` command after `chown -R`, `chmod -R` or `cp -al` of a stopped node, and after a crash between a commit of the store and
 the next log write. The disk stays trusted.
+
+## The confirmation used files that other commands change
+
+**Found by** a model that tested the preceding fix, on real processes.
+
+**Symptom.** An older store passed the check, and quorum reads returned overwritten values, if `cp` restored the label with it, or if `store` became a
+symbolic link to a backup. And if the `touch` command ran within one tick of the file system's clock of a `chown -R`, healthy disks of 0.1.0 were distrusted.
+
+**Cause.** Any write of the label counted as the confirmation, and the check read only the times of the link's target. The marker of 0.1.0 is valid only if
+every change time follows the last write to a shard's file, which the `touch` of the log's manifests imitated.
+
+**Fix.** The confirmation is a file of its own, `upgrade-confirmed`, which no earlier backup has and which lies outside the shards. The check also reads the change
+time of the shard's directory, which a new link or a renamed parent advances.
+
+**Limit.** A mount over a store, or a change of a link outside the data directory, alters none of these times. Like a block-level rollback, it needs `--restored`.
+
+**Tests.** In `TrustMarkerTest`: `restoreWithLabelOrBySymbolicLinkIsRecognized`, `replacedShardDirectoryIsRecognized`, `confirmationChangesNoFileOfShard` and
+`confirmationCoversOnlyEarlierReplacementOfStore`.
+
+**Cost.** The confirmation needs space for an empty file.

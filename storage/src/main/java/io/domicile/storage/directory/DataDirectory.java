@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * label                 the stamp, the disk id and the retired disk ids
  * lock                  held by the running node
+ * upgrade-confirmed     created by an operator who has not restored the stores of an earlier release
  * trust-NONCE/          see TrustMarker
  * shard-N/log/          a write-ahead log, which the following shards without one share
  * shard-N/store/        a record store
@@ -53,10 +54,14 @@ public final class DataDirectory implements AutoCloseable {
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
     static final String STORE_MARKER_NAME = "present";
 
+    /** No backup of an earlier release has this file, and {@code chown} keeps its modification time. */
+    private static final String CONFIRMATION_NAME = "upgrade-confirmed";
+
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
-    static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
+    static final Set<String> IGNORED_NAMES =
+            Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX, CONFIRMATION_NAME);
 
     /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
     static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -355,21 +360,24 @@ public final class DataDirectory implements AutoCloseable {
                 continue;
             }
             FileTime renewalTime = marker.readRenewalTime();
-            boolean isConfirmed = StoreFileTimes.isConfirmed(directory.resolve(LABEL_NAME), log.path());
+            FileTime logTime = StoreFileTimes.readLastWriteTime(log.path(), "");
+            FileTime confirmationTime = StoreFileTimes.readLastWriteTime(directory, CONFIRMATION_NAME);
+            // A confirmation ends when the earlier release writes to the log again.
+            boolean isConfirmed = confirmationTime.toMillis() != 0 && confirmationTime.compareTo(logTime) >= 0;
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
                 Path store = getStoreDirectory(directory, index);
                 // An election verifies only the log, and a backup of a running node can have an older store.
                 boolean needsConfirmation =
-                        (marker.isInconclusive() && StoreFileTimes.hasChangedManifest(store, log.path()))
+                        (marker.isInconclusive() && StoreFileTimes.hasChangedManifest(store, logTime))
                                 || (StoreFileTimes.isChangedAfterStop(store, log.path(), renewalTime)
                                         && LogCoverage.dependsOnStore(
                                                 logDisk, LogSettings.DEFAULT, index - log.firstShardIndex()));
-                if (StoreFileTimes.mayBeRestored(store, log.path(), renewalTime)
+                if (StoreFileTimes.mayBeRestored(store, log.path(), renewalTime, confirmationTime)
                         || (needsConfirmation && !isConfirmed)) {
                     throw new DataDirectoryException("Cannot upgrade " + store
                             + ": it has changed after the last write to its log."
                             + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
-                            + " run 'touch -c " + directory + "/shard-*/log/manifest-* " + directory + "/" + LABEL_NAME
+                            + " run 'touch " + directory.resolve(CONFIRMATION_NAME)
                             + "' and start again");
                 }
             }

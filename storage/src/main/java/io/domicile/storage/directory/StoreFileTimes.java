@@ -1,5 +1,8 @@
 package io.domicile.storage.directory;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,36 +21,41 @@ final class StoreFileTimes {
 
     private StoreFileTimes() {}
 
-    /** {@code renewalTime} is that of the trust marker's last renewal. */
-    static boolean mayBeRestored(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
-        return isChangedWithoutLog(storeDirectory, logDirectory)
-                || hasCopiedFile(storeDirectory, logDirectory)
-                || mayBeEmptied(storeDirectory, logDirectory, renewalTime);
+    /**
+     * Returns whether a tool may have restored the store after the last write to the log, and after {@code confirmationTime}.
+     *
+     * @param renewalTime the time of the trust marker's last renewal
+     */
+    static boolean mayBeRestored(
+            Path storeDirectory, Path logDirectory, FileTime renewalTime, FileTime confirmationTime)
+            throws IOException {
+        FileTime logTime = Collections.max(List.of(confirmationTime, readLastWriteTime(logDirectory, "")));
+        return isChangedWithoutLog(storeDirectory, logDirectory, logTime)
+                || hasCopiedFile(storeDirectory, logDirectory, logTime)
+                || mayBeEmptied(storeDirectory, logTime, renewalTime);
     }
 
     /**
-     * Returns whether a tool has changed the store after the last write to the log, and has left the log alone. A restore over
+     * Returns whether a tool has changed the store after {@code logTime}, and has left the log alone. A restore over
      * the store's files does that, and so does {@code chmod} on the store only. It needs no birth times.
      */
-    static boolean isChangedWithoutLog(Path storeDirectory, Path logDirectory) throws IOException {
+    static boolean isChangedWithoutLog(Path storeDirectory, Path logDirectory, FileTime logTime) throws IOException {
         List<FileTime> changeTimes = new ArrayList<>();
         // The log renames its segments, which changes their change times.
         for (Path file : TrustMarker.listEntries(logDirectory, MANIFEST_PREFIX)) {
             changeTimes.add(readChangeTime(file));
         }
-        FileTime logTime = readLastWriteTime(logDirectory, "");
         if (isAfter(Collections.max(changeTimes), logTime)) {
             return false;
         }
         FileTime directoryTime = readChangeTime(storeDirectory);
-        return hasChangedManifest(storeDirectory, logDirectory)
+        return hasChangedManifest(storeDirectory, logTime)
                 || (isAfter(directoryTime, logTime)
                         && isAfter(directoryTime, Files.getLastModifiedTime(storeDirectory)));
     }
 
-    /** Returns whether a tool has changed a manifest of the store after the last write to the log, with or without the log. */
-    static boolean hasChangedManifest(Path storeDirectory, Path logDirectory) throws IOException {
-        FileTime logTime = readLastWriteTime(logDirectory, "");
+    /** Returns whether a tool has changed a manifest of the store after {@code logTime}, with or without the log. */
+    static boolean hasChangedManifest(Path storeDirectory, FileTime logTime) throws IOException {
         for (Path manifest : TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX)) {
             // A node can write a manifest last. It writes the marker only at a start, before the log and the manifests.
             FileTime markerTime = Files.getLastModifiedTime(storeDirectory.resolve(DataDirectory.STORE_MARKER_NAME));
@@ -67,7 +75,8 @@ final class StoreFileTimes {
     static boolean isChangedAfterStop(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
         FileTime stopTime = Collections.max(List.of(renewalTime, readLastWriteTime(logDirectory, "")));
         FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
-        if (isAfter(readChangeTime(storeDirectory), Collections.max(List.of(stopTime, directoryTime)))) {
+        if (isAfter(readChangeTime(storeDirectory), Collections.max(List.of(stopTime, directoryTime)))
+                || isShardDirectoryChanged(storeDirectory, stopTime)) {
             return true;
         }
         // Release 0.1.0 renewed no marker, and its cleaner can have committed and deleted a segment long after
@@ -87,9 +96,11 @@ final class StoreFileTimes {
         return !manifests.isEmpty();
     }
 
-    /** Returns whether an operator has touched {@code label} since the node ran. A later {@code chown} does not undo that. */
-    static boolean isConfirmed(Path label, Path logDirectory) throws IOException {
-        return !isAfter(readLastWriteTime(logDirectory, ""), Files.getLastModifiedTime(label));
+    /** A symbolic link, or a renamed parent, can replace a store without changing any of the store's own times. */
+    private static boolean isShardDirectoryChanged(Path storeDirectory, FileTime stopTime) throws IOException {
+        Path shardDirectory = requireNonNull(storeDirectory.getParent());
+        return isAfter(readChangeTime(shardDirectory), stopTime)
+                || isAfter((FileTime) Files.getAttribute(shardDirectory, "unix:ctime", NOFOLLOW_LINKS), stopTime);
     }
 
     private static boolean hasBirthTimes(Path logDirectory) throws IOException {
@@ -111,11 +122,11 @@ final class StoreFileTimes {
      * Returns whether the store has no file but its marker, and its directory was modified after the node's last recorded activity.
      * An idle store's directory is as old as its marker, and a node on a full volume deletes the files that it cannot allocate.
      */
-    static boolean mayBeEmptied(Path storeDirectory, Path logDirectory, FileTime renewalTime) throws IOException {
+    static boolean mayBeEmptied(Path storeDirectory, FileTime logTime, FileTime renewalTime) throws IOException {
         FileTime directoryTime = Files.getLastModifiedTime(storeDirectory);
         return TrustMarker.listEntries(storeDirectory, "").size() == 1
                 && isAfter(directoryTime, renewalTime)
-                && isAfter(directoryTime, readLastWriteTime(logDirectory, ""))
+                && isAfter(directoryTime, logTime)
                 && isAfter(directoryTime, readLastWriteTime(storeDirectory, ""));
     }
 
@@ -129,8 +140,7 @@ final class StoreFileTimes {
     }
 
     /** A node creates no file with an earlier modification time, and no marker after its log. A later {@code chmod} hides neither. */
-    private static boolean hasCopiedFile(Path storeDirectory, Path logDirectory) throws IOException {
-        FileTime logTime = readLastWriteTime(logDirectory, "");
+    private static boolean hasCopiedFile(Path storeDirectory, Path logDirectory, FileTime logTime) throws IOException {
         boolean hasBirthTimes = hasBirthTimes(logDirectory);
         for (Path file : TrustMarker.listEntries(storeDirectory, "")) {
             FileTime birthTime = readBirthTime(file);

@@ -118,7 +118,7 @@ class TrustMarkerTest {
         changeStoreBeforeUpgrade("chmod -R go-rwx data");
         assertUpgradeIsRefused();
 
-        runShell("touch -c data/shard-*/log/manifest-*");
+        runCommandOfRefusal();
 
         try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
             assertThat(directory.isUntrusted()).isFalse();
@@ -168,7 +168,7 @@ class TrustMarkerTest {
         changeStoreBeforeUpgrade("chmod -R go-rwx $STORE");
         assertUpgradeIsRefused();
 
-        runShell("touch -c data/shard-*/log/manifest-*");
+        runCommandOfRefusal();
 
         assertFullyTrusted();
     }
@@ -195,7 +195,11 @@ class TrustMarkerTest {
     void replacedStoreIsRecognizedWithoutBirthTimes(String command) throws Exception {
         changeStoreBeforeUpgrade(command);
 
-        assertThat(StoreFileTimes.isChangedWithoutLog(path.resolve("shard-0/store"), path.resolve("shard-0/log")))
+        Path logDirectory = path.resolve("shard-0/log");
+        assertThat(StoreFileTimes.isChangedWithoutLog(
+                        path.resolve("shard-0/store"),
+                        logDirectory,
+                        StoreFileTimes.readLastWriteTime(logDirectory, "")))
                 .isTrue();
     }
 
@@ -226,6 +230,53 @@ class TrustMarkerTest {
             writeLegacyMarker();
         }
         changeStoreOfTruncatedLog(command);
+
+        assertUpgradeIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp data/label . && cp backup/*-* $STORE && cp label data && chmod -R go-rwx data",
+                "mv $STORE replaced && ln -s ../../backup $STORE"
+            })
+    void restoreWithLabelOrBySymbolicLinkIsRecognized(String command) throws Exception {
+        changeStoreOfTruncatedLog(command);
+
+        assertUpgradeIsRefused();
+    }
+
+    /** Neither command changes a time of the store's directory or files. */
+    @ParameterizedTest
+    @ValueSource(strings = {"mv shard-copy data/shard-0", "ln -s ../shard-copy data/shard-0"})
+    void replacedShardDirectoryIsRecognized(String command) throws Exception {
+        runShell("mv data/shard-0/log log && ln -s $PWD/log data/shard-0/log && cp -a data/shard-0 shard-copy");
+        changeStoreOfTruncatedLog("mv data/shard-0 replaced && " + command);
+
+        assertUpgradeIsRefused();
+    }
+
+    /** Equal times of a shard's file and of a {@code chown} would make the marker of release 0.1.0 invalid. */
+    @Test
+    void confirmationChangesNoFileOfShard() throws Exception {
+        writeLegacyMarker();
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+        String listing = "find data/shard-0 -printf '%p %T@ %C@\\n'";
+        runShell(listing + " > times");
+
+        runCommandOfRefusal();
+
+        runShell(listing + " | diff times -");
+        assertThat(isUntrusted()).isFalse();
+    }
+
+    @Test
+    void confirmationCoversOnlyEarlierReplacementOfStore() throws Exception {
+        changeStoreOfTruncatedLog("cp -a $STORE copy && rm -r $STORE && mv copy $STORE");
+        runCommandOfRefusal();
+        assertFullyTrusted();
+
+        runShell("cp -a backup/. data/shard-0/store");
 
         assertUpgradeIsRefused();
     }
