@@ -100,10 +100,10 @@ Seeds 7,001 to about 28,000 at `eae34b58` had seven failures. Four were bugs of 
 - **Seeds 21093, 27967 and 70605 (`LIVENESS`).** A recovery without lost writes made the disk of a removed node a holder again. In the first, an outdated
   replica lacked its release. In the second, the removal committed between the order and its start. Moves then wait for `disk retire`, as the runbook says,
   but the simulated operator did that only after a disaster. It now also retires a removed node's disk if an order has named it as lost or as a former host.
-  `RemovedNodeRecoveryTest` fails without that. Seed 7110 at `cfdd77a8` is like the second.
+  `RemovedNodeRecoveryTest` fails without that. Seeds 7110 and 11882 at `cfdd77a8` are like the second, and pass with the corrected operator alone.
 - **Seed 8552 at `cfdd77a8` (`LIVENESS`).** A destroyed region was started again for a recovery, which cancels its replacement. An older edit then removed
   the one node by which the operator recognized that, so it kept asking to replace a running region. The product rightly refused. The operator now remembers the restart.
 - **Seed 12244 at `cfdd77a8` (`LIVENESS`).** An order named a former host in a run without catalog agents. Such a node signs its release under the first map of
-  the new incarnation, which only an agent writes. In these runs the operator now installs that map.
+  the new incarnation, which only an agent writes. In these runs the operator now installs that map, once per process.
 
 Dropping a removed node's disk from the order was rejected on paper: a release covers one partition, and the reports do not tell a drained node from one removed as dead.

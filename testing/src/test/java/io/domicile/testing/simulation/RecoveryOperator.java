@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Runs {@code region recover} in one jurisdiction whenever it is needed, and repeats a run that fails. */
 final class RecoveryOperator {
+    private record NodeProcess(int nodeId, int startCount) {}
+
     static final int POLL_MILLIS = 200;
     private static final int MAX_ORDER_DELAY_MILLIS = 150;
 
@@ -44,6 +46,9 @@ final class RecoveryOperator {
 
     /** The last incarnation whose order has named a former host, or 0. */
     private int formerHostIncarnation;
+
+    /** The processes that have received the map of {@link #formerHostIncarnation}. */
+    private final Set<NodeProcess> updatedProcesses = new HashSet<>();
 
     private int blockedPollCount;
     private boolean isStarted;
@@ -155,8 +160,9 @@ final class RecoveryOperator {
                 .flatMap(plan -> plan.getHoldersList().stream())
                 .filter(holder -> holder.getReplicaId() == unlistedId)
                 .toList();
-        if (!formerHosts.isEmpty()) {
+        if (!formerHosts.isEmpty() && order.getIncarnation() != formerHostIncarnation) {
             formerHostIncarnation = order.getIncarnation();
+            updatedProcesses.clear();
         }
         Stream.concat(order.getLostDisksList().stream(), formerHosts.stream())
                 .flatMap(holder -> cluster.getNode(holder.getNodeId()).listDevices().stream()
@@ -164,7 +170,10 @@ final class RecoveryOperator {
                 .forEach(unlistedDevices::add);
     }
 
-    /** Stands in for the catalog agents of a run without any. A former host signs its release only under a map of the new incarnation. */
+    /**
+     * Stands in for the catalog agents of a run without any. A former host signs its release only under a map of the new incarnation.
+     * Like an agent, it installs and confirms that map once per process.
+     */
     private void raiseMapVersion(List<SimulatedNode> nodes) {
         Topology.Jurisdiction map = cluster.maps.getMap(jurisdiction);
         cluster.maps.observeMap(new Topology.Jurisdiction(
@@ -174,6 +183,9 @@ final class RecoveryOperator {
                 map.replicas(),
                 map.revokedUsers()));
         for (SimulatedNode node : nodes) {
+            if (!updatedProcesses.add(new NodeProcess(node.nodeId, node.getStartCount()))) {
+                continue;
+            }
             Topology raised = node.getDevice().topology.withJurisdiction(cluster.maps.getMap(jurisdiction));
             node.getDevice().topology = raised;
             for (SimulatedShard shard : List.copyOf(node.getShards())) {
