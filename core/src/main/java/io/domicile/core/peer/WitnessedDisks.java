@@ -119,7 +119,7 @@ public final class WitnessedDisks {
         WitnessedDisk merged = latest.toBuilder()
                 .setHadState(disk.getHadState() || (known != null && known.getHadState()))
                 .build();
-        if (!merged.equals(known)) {
+        if (known == null || !merged.equals(known)) {
             unsavedDisks.put(key, merged);
             restoreDisk(merged);
         }
