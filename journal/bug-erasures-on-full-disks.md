@@ -34,7 +34,7 @@ the spare had only changed the schedule. In that run, a successor that still cop
 a group to another region. That region's links then carried 84% plus heartbeats for over 30 s. After an unrelated change the test passed with the spare, which does not fix that fault.
 
 **Tests.** `FullDiskErasureTest.erasureFinishesWhileCheckpointLacksSpace` and `erasureFinishesLongAfterDisksHaveFilled`, and
-`FullDiskCatalogTest.drainedNodeWithoutSegmentOrFreeSpaceIsReleased`.
+`FullDiskCatalogTest.drainedNodeWithoutFreeSpaceIsReleased`.
 
 **Cost.** A checkpoint needs 8 MiB more. Fewer erasures fit into a log, because they now write receipts too. A shard takes 16 MiB at its first change instead of its first checkpoint.
 

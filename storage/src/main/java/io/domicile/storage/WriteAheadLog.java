@@ -97,6 +97,13 @@ public interface WriteAheadLog extends AutoCloseable {
         eraseContents(generations, _ -> {}, onErased);
     }
 
+    /**
+     * Overwrites the contents of every generation of the owners from {@code first} to {@code last} inclusive, truncated ones
+     * included. It needs no free space, but reads all blocks with contents, beside other erasures. All records of these owners
+     * are durable, and the caller appends none until {@code onErased} runs. It keeps calling {@link #flush}.
+     */
+    void eraseOwnerRange(Digest first, Digest last, Runnable onErased);
+
     /** Runs {@code onErased} once the erasures of {@code owner} that were deferred until now are complete, perhaps at once. */
     void runAfterDeferredErasures(Digest owner, Runnable onErased);
 

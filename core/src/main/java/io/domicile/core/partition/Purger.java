@@ -113,6 +113,20 @@ public final class Purger {
         });
     }
 
+    /** Returns false if the checkpoint of a {@link #requestFullPurge} may have to wait for free space. */
+    boolean hasCheckpointCapacity() {
+        return store.hasCapacity() && log.hasCapacity();
+    }
+
+    /**
+     * Runs {@code onErased} once no file holds contents of the customers from {@code first} to {@code last} inclusive, which the
+     * store has removed. It needs no checkpoint. The end of their replica is durable in the log, and no new one opens until then.
+     */
+    void requestRangePurge(Digest first, Digest last, Runnable onErased) {
+        requestPurge();
+        nextPurge.completionWaiters.add(() -> log.eraseOwnerRange(first, last, onErased));
+    }
+
     public void tick() {
         if (!unknownOwners.isEmpty() && clock.getNowMillis() >= replayDeadlineMillis) {
             // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.

@@ -20,8 +20,11 @@ import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.protocol.wire.Volume;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,6 +65,11 @@ public final class ReplicaLifecycle {
 
     private final Set<Integer> erasingPartitions = new HashSet<>();
     private final Set<Release> pendingReleases = new HashSet<>();
+
+    /** What waits for each partition's purge without a checkpoint. That would also erase the log entries of a new replica. */
+    private final Map<Integer, List<Runnable>> rangePurgeWaiters = new HashMap<>();
+
+    private final Set<Release> pendingRangeReleases = new HashSet<>();
     private long lastRemovalMillis = Integer.MIN_VALUE;
     private boolean mapConfirmed;
 
@@ -221,28 +229,67 @@ public final class ReplicaLifecycle {
                 || mayBeInLaterMap(index, replicaId)
                 || retainsData(index)
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
-                || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS
-                || !pendingReleases.add(release)) {
+                || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS) {
             return;
         }
-        if (partitions.find(index) == null) {
-            removeData(index);
+        boolean isClosed = partitions.find(index) == null;
+        // The unsaved changes of the remaining replicas may never fit, and the partition's erasures wait for the
+        // release.
+        if (isClosed && !purger.hasCheckpointCapacity()) {
+            if (pendingRangeReleases.add(release)) {
+                purgeRange(index, () -> {
+                    pendingRangeReleases.remove(release);
+                    signRelease(release, onReleased);
+                });
+            }
+        } else if (pendingReleases.add(release)) {
+            if (isClosed) {
+                removeData(index);
+            }
+            purger.requestFullPurge(() -> {
+                pendingReleases.remove(release);
+                signRelease(release, onReleased);
+            });
         }
-        purger.requestFullPurge(() -> {
-            pendingReleases.remove(release);
-            ReleaseStatement statement = ReleaseStatement.newBuilder()
-                    .setFormatVersion(RELEASE_FORMAT_VERSION)
-                    .setClusterId(localShard.getTopology().clusterId())
-                    .setNode(localShard.getNodeName())
-                    .setDiskId(localShard.getDiskId())
-                    .setPartition(index)
-                    .setReplicaId(release.replicaId())
-                    .setErasedAtMillis(clock.getWallMillis())
-                    .setVolume(volume)
-                    .build();
-            // Without a valid certificate there is no reply, and the requester asks again.
-            signer.signBody(statement.toByteString(), statement.getErasedAtMillis(), onReleased);
-        });
+    }
+
+    private void signRelease(Release release, Consumer<Signed> onReleased) {
+        ReleaseStatement statement = ReleaseStatement.newBuilder()
+                .setFormatVersion(RELEASE_FORMAT_VERSION)
+                .setClusterId(localShard.getTopology().clusterId())
+                .setNode(localShard.getNodeName())
+                .setDiskId(localShard.getDiskId())
+                .setPartition(release.partition())
+                .setReplicaId(release.replicaId())
+                .setErasedAtMillis(clock.getWallMillis())
+                .setVolume(volume)
+                .build();
+        // Without a valid certificate there is no reply, and the requester asks again.
+        signer.signBody(statement.toByteString(), statement.getErasedAtMillis(), onReleased);
+    }
+
+    /** Erases the contents of a partition without an open replica, or joins the purge that is doing so. */
+    private void purgeRange(int index, Runnable onErased) {
+        if (!rangePurgeWaiters.containsKey(index)) {
+            List<Runnable> waiters = new ArrayList<>();
+            rangePurgeWaiters.put(index, waiters);
+            removeData(index);
+            Topology topology = localShard.getTopology();
+            purger.requestRangePurge(topology.getFirstDigest(index), topology.getLastDigest(index), () -> {
+                rangePurgeWaiters.remove(index);
+                waiters.forEach(Runnable::run);
+            });
+        }
+        runAfterRangePurge(index, onErased);
+    }
+
+    private void runAfterRangePurge(int index, Runnable action) {
+        List<Runnable> waiters = rangePurgeWaiters.get(index);
+        if (waiters == null) {
+            action.run();
+        } else {
+            waiters.add(action);
+        }
     }
 
     /**
@@ -301,15 +348,17 @@ public final class ReplicaLifecycle {
             return;
         }
         removeData(index);
-        purger.requestFullPurge(() -> {
-            erasingPartitions.remove(index);
-            Topology.Replica assigned = findAssigned(index);
-            if (assigned != null) {
-                LOG.info("{}: starts to build a replica of partition {}", localShard, index);
-                counters.count(Counter.REPLICAS_CREATED);
-                open(index, assigned.id()).getGroups().forEach(group -> group.start(true, true));
-            }
-        });
+        purger.requestFullPurge(() -> runAfterRangePurge(index, () -> finishErasure(index)));
+    }
+
+    private void finishErasure(int index) {
+        erasingPartitions.remove(index);
+        Topology.Replica assigned = findAssigned(index);
+        if (assigned != null) {
+            LOG.info("{}: starts to build a replica of partition {}", localShard, index);
+            counters.count(Counter.REPLICAS_CREATED);
+            open(index, assigned.id()).getGroups().forEach(group -> group.start(true, true));
+        }
     }
 
     private void removeData(int index) {

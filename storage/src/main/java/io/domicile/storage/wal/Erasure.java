@@ -4,6 +4,8 @@ import io.domicile.protocol.Digest;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The progress of one erasure of contents. A step of the maintenance queue, or else the shard's thread, owns it. */
 final class Erasure {
@@ -18,14 +20,26 @@ final class Erasure {
 
     private final Map<Digest, Integer> generations;
     private final int maxFragmentsPerOwner;
+
+    /** Selects owners with all their generations, instead of {@link #generations}. */
+    private final @Nullable Predicate<Digest> ownerFilter;
+
     private final Long2IntOpenHashMap fragmentCountsByOwnerHash = new Long2IntOpenHashMap(MIN_TABLE_CAPACITY);
 
     /** An owner of more than {@code maxFragmentsPerOwner} fragments is deferred: the erasure skips the rest of them. */
     Erasure(Map<Digest, Integer> generations, int maxFragmentsPerOwner) {
         this.generations = new HashMap<>(generations);
         this.maxFragmentsPerOwner = maxFragmentsPerOwner;
+        ownerFilter = null;
         generations.keySet().forEach(owner -> fragmentCountsByOwnerHash.put(hashOwner(owner), 0));
         nextOffset = generations.isEmpty() ? COMPLETE : 0;
+    }
+
+    /** Selects the owners from {@code first} to {@code last} inclusive. The indexes have only hashes, so it reads every listed block. */
+    Erasure(Digest first, Digest last) {
+        generations = Map.of();
+        maxFragmentsPerOwner = Integer.MAX_VALUE;
+        ownerFilter = owner -> owner.compareTo(first) >= 0 && owner.compareTo(last) <= 0;
     }
 
     int getOwnerCount() {
@@ -38,11 +52,17 @@ final class Erasure {
 
     /** Counts a fragment that an {@link OwnerIndex} lists, and returns whether to read its block. */
     boolean selectFragment(long ownerHash) {
+        if (ownerFilter != null) {
+            return true;
+        }
         return fragmentCountsByOwnerHash.containsKey(ownerHash)
                 && fragmentCountsByOwnerHash.addTo(ownerHash, 1) < maxFragmentsPerOwner;
     }
 
     boolean isSuperseded(Digest owner, int generation) {
+        if (ownerFilter != null) {
+            return ownerFilter.test(owner);
+        }
         Integer newGeneration = generations.get(owner);
         return newGeneration != null && Integer.compareUnsigned(generation, newGeneration) < 0;
     }

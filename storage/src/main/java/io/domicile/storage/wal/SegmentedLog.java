@@ -326,6 +326,11 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
+    public void eraseOwnerRange(Digest first, Digest last, Runnable onErased) {
+        deferredErasures.addErasure(new Erasure(first, last), Set.of(), onErased);
+    }
+
+    @Override
     public void runAfterDeferredErasures(Digest owner, Runnable onErased) {
         deferredErasures.runAfterErasures(owner, onErased);
     }

@@ -9,6 +9,7 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.ManualScheduler;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ContentsEraserTest {
@@ -45,6 +47,31 @@ class ContentsEraserTest {
                         .toList());
         assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
         assertThat(scenario.countUnattributedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1", "2, 2", "0, 1", "1, 2"})
+    void rangeErasureOverwritesEveryGenerationOfOnlyItsOwnersOnFullDisk(int firstIndex, int lastIndex) {
+        Scenario scenario = new Scenario(1);
+        Map<Digest, Integer> erasedGenerations = new HashMap<>();
+        OWNERS.subList(firstIndex, lastIndex + 1).forEach(owner -> erasedGenerations.put(owner, Integer.MAX_VALUE));
+        scenario.appendRecords(erasedGenerations);
+        scenario.log.truncate(scenario.log.roll(), () -> {});
+        scenario.written.clear();
+        scenario.appendRecords(erasedGenerations);
+        scenario.flushUntilIdle();
+        scenario.device.setCapacityBytes(0);
+
+        AtomicBoolean erased = new AtomicBoolean();
+        scenario.log.eraseOwnerRange(OWNERS.get(firstIndex), OWNERS.get(lastIndex), () -> erased.set(true));
+        scenario.flushUntilIdle();
+
+        assertThat(erased).isTrue();
+        assertThat(scenario.replayAfterCrash())
+                .isEqualTo(scenario.written.stream()
+                        .map(record -> record.getReplayedBytes(erasedGenerations))
+                        .toList());
+        assertThat(scenario.device.containsBytes(SUPERSEDED_MARKER)).isFalse();
     }
 
     @Test
@@ -163,15 +190,19 @@ class ContentsEraserTest {
             log = SegmentedLog.open(openDirectory(), SETTINGS);
         }
 
-        /** Superseded contents consist of tildes. Some contents span segments, and the last ones are not durable yet. */
         void appendRecords() {
+            appendRecords(GENERATIONS);
+        }
+
+        /** Superseded contents consist of tildes. Some contents span segments, and the last ones are not durable yet. */
+        void appendRecords(Map<Digest, Integer> generations) {
             for (int index = 0; index < 40; index++) {
                 if (random.nextInt(4) == 0) {
                     flushUntilIdle();
                 }
                 Digest owner = OWNERS.get(random.nextInt(OWNERS.size()));
                 int generation = random.nextInt(3);
-                String character = generation < GENERATIONS.getOrDefault(owner, 0) ? "~" : "+";
+                String character = generation < generations.getOrDefault(owner, 0) ? "~" : "+";
                 String contents = character.repeat(1 + random.nextInt(random.nextInt(8) == 0 ? 2500 : 150));
                 written.add(new LoggedRecord("record-" + index, owner, generation, contents));
                 written.getLast().appendTo(log);

@@ -3,13 +3,25 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
+import io.domicile.storage.disk.Disk;
+import io.domicile.storage.segment.file.ManifestFiles;
 import io.domicile.storage.wal.LogSettings;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,8 +55,18 @@ class FullDiskCatalogTest {
             fillDisks(script, 0, 1);
             // The durable positions of other shards fill the logs, which no checkpoint truncates.
             script.runForMillis(120_000);
-
             assertRevocationIsAccepted(script);
+
+            // Positions stop before the reserve, so edits must use up the space that remains beyond it.
+            MapEditor editor = new MapEditor(script.cluster, EU);
+            List<SimulatedNode> fullNodes = script.cluster.listNodes(EU).subList(0, 2);
+            for (int index = 0;
+                    fullNodes.stream().anyMatch(node -> node.findShard(0).log.hasCapacity());
+                    index++) {
+                revokeUser(script, editor, "user-" + index);
+            }
+
+            revokeUser(script, editor, "bob");
         });
     }
 
@@ -68,6 +90,11 @@ class FullDiskCatalogTest {
 
     @Test
     void drainedNodeWithoutFreeSpaceIsReleased() {
+        FaultScript.run(FullDiskCatalogTest::checkDrainOfFullNode);
+    }
+
+    @Test
+    void drainedNodeWithSegmentButNoFreeSpaceIsReleased() {
         FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
             // This purge gives the stores a segment and a spare.
             script.await(script.startUnrecordedCall(script.neighbors
@@ -80,9 +107,75 @@ class FullDiskCatalogTest {
         });
     }
 
+    /** Purges wait until the store has space to restore the copy. */
     @Test
-    void drainedNodeWithoutSegmentOrFreeSpaceIsReleased() {
-        FaultScript.run(FullDiskCatalogTest::checkDrainOfFullNode);
+    void drainedNodeWithoutManifestCopyIsReleasedOnceSpaceReturns() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            node.holdDown(false);
+            node.getDevice().disk.setCapacityBytes(0);
+            Disk store =
+                    node.getDevice().disk.openDirectory(SimulatedShard.getStoreDirectory(0), Runnable::run, _ -> {});
+            store.deleteFile(ManifestFiles.NAMES.getLast());
+            store.syncDirectory();
+            node.release();
+            script.runForMillis(5_000);
+            DrainTest.startDrain(script, 0);
+            script.waitUntil(() -> script.listGroups(node).isEmpty());
+            script.runForMillis(30_000);
+            assertThat(isHolder(script, node)).isTrue();
+
+            node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+
+            script.waitUntil(() -> !isHolder(script, node));
+        });
+    }
+
+    /** The unsaved changes of the replicas that stay do not fit, so the node completes no checkpoint. */
+    @Test
+    void erasuresFinishAfterAddedNodeHasTakenReplicasOfFullNode() {
+        FaultScript.runWithNeighbors(FaultScript.PARTITION_COUNT, ShardSettings.DEFAULT, script -> {
+            preallocateDefaultBlockCount(script);
+            for (Customer neighbor : script.neighbors) {
+                Operation.Builder put = Operation.newBuilder()
+                        .setType(OperationType.OPERATION_TYPE_PUT)
+                        .setKey(ByteString.copyFromUtf8(Markers.createContentsMarker(neighbor.index())))
+                        .setValue(ByteString.copyFromUtf8("v".repeat(200_000)));
+                Request write = neighbor.createRequest()
+                        .setTransaction(Transaction.newBuilder().addOperations(put))
+                        .build();
+                assertThat(script.await(script.startUnrecordedCall(write))).matches(Response::hasTransaction);
+            }
+            script.runForMillis(3_000);
+            SimulatedNode node = script.getNode(EU, 0);
+            node.getDevice().disk.setCapacityBytes(0);
+            addNode(script);
+            script.runForMillis(90_000);
+
+            Topology topology = script.cluster.maps.getTopology();
+            Map<Boolean, List<Customer>> neighborsByPresence = script.neighbors.stream()
+                    .collect(Collectors.partitioningBy(neighbor ->
+                            topology.listPartitions(node.nodeId).contains(topology.getPartition(neighbor.digest()))));
+            assertThat(neighborsByPresence.get(false)).isNotEmpty().noneMatch(node.getDevice()::containsMarker);
+            for (Customer neighbor : neighborsByPresence.get(false)) {
+                Request erasure = neighbor.createRequest()
+                        .setStartMove(StartMove.getDefaultInstance())
+                        .build();
+                script.await(script.startUnrecordedCall(erasure));
+                script.runForMillis(10_000);
+                assertThat(script.await(script.startUnrecordedCall(erasure))
+                                .getMove()
+                                .getState())
+                        .isEqualTo(MoveState.MOVE_STATE_DONE);
+            }
+
+            node.holdDown(false);
+            node.release();
+            script.runForMillis(10_000);
+            assertThat(neighborsByPresence.get(true)).isNotEmpty().allMatch(node.getDevice()::containsMarker);
+            assertThat(node.getDevice().wasEverDistrusted).isFalse();
+            assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::hasLeaderRegion);
+        });
     }
 
     private static void checkDrainOfFullNode(FaultScript script) {
@@ -96,6 +189,11 @@ class FullDiskCatalogTest {
         script.runForMillis(30_000);
 
         assertThat(isHolder(script, node)).isFalse();
+
+        node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+        script.runForMillis(10_000);
+        assertThat(isHolder(script, node)).isFalse();
+        assertThat(node.getDevice().containsMarker(script.customer)).isFalse();
     }
 
     @Test
@@ -164,6 +262,18 @@ class FullDiskCatalogTest {
         script.runForMillis(10_000);
 
         assertThat(editor.hasRequiredEdit()).isFalse();
+    }
+
+    private static void revokeUser(FaultScript script, MapEditor editor, String name) {
+        long deadlineMillis = script.getNowMillis() + 10_000;
+
+        editor.addEdit(
+                "revoke", false, (topology, _) -> MapEdits.revokeUser(topology, new Topology.User("eu-3", name)));
+        script.waitUntil(() -> !editor.hasRequiredEdit() || script.getNowMillis() >= deadlineMillis);
+
+        assertThat(editor.hasRequiredEdit())
+                .as("revocation of %s is pending", name)
+                .isFalse();
     }
 
     private static String addNode(FaultScript script) {

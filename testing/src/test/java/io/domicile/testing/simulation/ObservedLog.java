@@ -144,6 +144,11 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public void eraseOwnerRange(Digest first, Digest last, Runnable onErased) {
+        delegate.eraseOwnerRange(first, last, onErased);
+    }
+
+    @Override
     public void runAfterDeferredErasures(Digest owner, Runnable onErased) {
         delegate.runAfterDeferredErasures(owner, onErased);
     }
