@@ -127,6 +127,7 @@ public final class Shard {
         components.heartbeats.recordTick();
         components.loopScheduler.tick();
         components.health.sampleLoad(components.clock.getNowMillis(), components.counters.getCount(Counter.REQUESTS));
+        components.health.sampleUnsavedChanges(components.clock.getNowMillis(), TICK_MILLIS);
         if (components.session.isSettled()) {
             components.partitions.getGroups().forEach(RaftGroup::tick);
             components.catchUp.tick();

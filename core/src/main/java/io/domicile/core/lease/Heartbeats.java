@@ -13,6 +13,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.DiskRejection;
@@ -254,6 +255,8 @@ public final class Heartbeats {
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
+                .setHasSlowCheckpoints(health.hasSlowCheckpoints())
+                .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setMinLogPriority(health.getMinLogPriority().level);
         if (from.acceptFrame(frame)
                 && session.isSettled()
@@ -266,7 +269,7 @@ public final class Heartbeats {
                 if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
                     ClaimReply.Builder answer = group.receiveClaim(
                             from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
-                    reply.addClaims(answer.setWarmingUp(answer.getReady() && isPostponed(group, claim, link)));
+                    reply.addClaims(answer.setWarmingUp(answer.getReady() && isPostponed(group, claim, from, link)));
                 }
             }
             boolean receivesBacklog = false;
@@ -304,6 +307,9 @@ public final class Heartbeats {
                 group.receiveClaimReply(claim, reply);
             }
         }
+        if (health.hasSlowCheckpoints()) {
+            groups.getGroups().forEach(this::transferToFasterVoter);
+        }
         if (failbackRamp.mayRewind()) {
             balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)
                     .ifPresent(failbackRamp::rewindStep);
@@ -311,13 +317,35 @@ public final class Heartbeats {
         balanceGroups(from, link);
     }
 
+    /**
+     * This shard refuses contents as a follower too, so a transfer helps only if both other voters keep up. Under general
+     * overload they do not, since they apply the same changes. The partition selects the voter that is tried first.
+     */
+    private void transferToFasterVoter(RaftGroup group) {
+        Leader leader = group.getLeader();
+        List<Replica> voters = group.listOtherVoters();
+        if (leader == null
+                || !voters.stream()
+                        .map(voter -> peers.get(voter.nodeId()))
+                        .allMatch(peer -> peer.isHealthy() && peer.hasCheckpointHeadroom())) {
+            return;
+        }
+        for (Replica voter : group.getPartition() % 2 == 0 ? voters : voters.reversed()) {
+            if (leader.tryTransferTo(voter.id())) {
+                counters.count(Counter.HANDOVERS_FOR_LOAD);
+                return;
+            }
+        }
+    }
+
     private void balanceGroups(Peer peer, Link link) {
         balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), link.utilizationPercent);
     }
 
     /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */
-    private boolean isPostponed(RaftGroup group, Claim claim, Link link) {
+    private boolean isPostponed(RaftGroup group, Claim claim, Peer leader, Link link) {
         return group.getCommitIndex() < claim.getCommitIndex()
+                || (health.hasSlowCheckpoints() && !leader.hasSlowCheckpoints())
                 || failbackRamp.isPostponed(
                         group, groups.getGroups(), utilization.getPercent(), link.utilizationPercent);
     }

@@ -59,6 +59,8 @@ public final class Peer {
     private int slowSyncMillis;
     private boolean healthy;
     private boolean hasCapacity;
+    private boolean hasSlowCheckpoints;
+    private boolean hasCheckpointHeadroom;
     private int minLogPriorityLevel;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
@@ -151,6 +153,14 @@ public final class Peer {
         return hasCapacity;
     }
 
+    public boolean hasSlowCheckpoints() {
+        return hasSlowCheckpoints;
+    }
+
+    public boolean hasCheckpointHeadroom() {
+        return hasCheckpointHeadroom;
+    }
+
     public boolean hasLogSpaceFor(LogPriority priority) {
         return priority.level >= minLogPriorityLevel;
     }
@@ -213,6 +223,8 @@ public final class Peer {
         healthy = reply.getHealthy();
         slowSyncMillis = reply.getSlowSyncMillis();
         hasCapacity = reply.getHasCapacity();
+        hasSlowCheckpoints = reply.getHasSlowCheckpoints();
+        hasCheckpointHeadroom = reply.getHasCheckpointHeadroom();
         minLogPriorityLevel = reply.getMinLogPriority();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }

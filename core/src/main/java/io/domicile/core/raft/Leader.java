@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** One term of leadership: it appends, commits and holds the lease. It is discarded when the replica steps down. */
 public final class Leader {
     private static final long COMMIT_TIMEOUT_MILLIS = 2_000;
+
+    /** Counts from the end of a stalled sync, and lasts until the next sync can have been reported as stalled too. */
+    private static final long STALLED_COMMIT_TIMEOUT_MILLIS = 2 * COMMIT_TIMEOUT_MILLIS;
+
     private static final long CAMPAIGN_BACKOFF_MILLIS = 500;
 
     /** After this long without a commit, a lagging follower may be the only one left, and is no longer paced. */
@@ -57,6 +61,7 @@ public final class Leader {
     private boolean reconciled;
     private boolean announceCommit;
     private boolean steppedDown;
+    private boolean wasStorageStalled;
 
     /** A quorum has entries that the state machine was too backlogged to apply. */
     private boolean commitDeferred;
@@ -328,26 +333,39 @@ public final class Leader {
             tickCommitIndex = log.getCommitIndex();
             lastProgressMillis = nowMillis;
         }
-        // Another leader could not commit without space either, and would not even serve reads.
-        if (isIdle || capacity.blocksCommit(state.getMembership())) {
+        boolean isStorageStalled = state.isStorageStalled();
+        if (isStorageStalled && !wasStorageStalled) {
+            listener.countEvent(RaftEvent.DISK_STALL);
+        }
+        wasStorageStalled = isStorageStalled;
+        // Another leader could not commit without space or past a stalled disk either, and would not even serve reads.
+        if (!isIdle && needsStalledVoter()) {
+            commitTimer.start(nowMillis, STALLED_COMMIT_TIMEOUT_MILLIS);
+        } else if (isIdle || capacity.blocksCommit(state.getMembership())) {
             commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
         }
         if (lease.isQuorumLost()) {
             listener.countEvent(RaftEvent.QUORUM_LOSS);
             transitions.stepDown();
-        } else if (state.isStorageStalled()) {
-            stepDown(RaftEvent.DISK_STALL);
+        } else if (isStorageStalled && !needsStalledVoter()) {
+            transitions.stepDownAndPostponeCampaign(CAMPAIGN_BACKOFF_MILLIS);
         } else if (!isIdle
                 && commitTimer.isExpired(nowMillis, replicators.computeMaximum(Replicator::getBacklogMillis))
                 && nowMillis - lastProgressMillis >= replicators.computeMaximum(Replicator::getSlowSyncMillis)) {
-            stepDown(RaftEvent.COMMIT_TIMEOUT);
+            listener.countEvent(RaftEvent.COMMIT_TIMEOUT);
+            transitions.stepDownAndPostponeCampaign(CAMPAIGN_BACKOFF_MILLIS);
         } else {
             replicators.getAll().forEach(Replicator::tick);
             if (replicators.hasLaggingFollower()
                     && replicators.updatePacing(node.isBusy() && commitsWithoutLaggingFollowers())) {
                 listener.requestBacklogSlices();
             }
-            transfer.tick();
+            if (isStorageStalled) {
+                // The transferee would need this replica's vote, which waits for the stalled log.
+                transfer.cancelTransfer();
+            } else {
+                transfer.tick();
+            }
             requestFlushIfPending();
         }
     }
@@ -362,7 +380,7 @@ public final class Leader {
         replicators.flushAll(announceCommit, node.isBusy() && !announceCommit && !transfer.isInProgress());
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
-        if (transferee != null) {
+        if (transferee != null && !state.isStorageStalled()) {
             transitions.stepDownAndPostponeCampaign(LeadershipTransfer.TIMEOUT_MILLIS);
             transferee.sendTimeoutNow();
         }
@@ -379,9 +397,18 @@ public final class Leader {
         lastHolderIndex = holders.isEmpty() ? lastHolderIndex : index;
     }
 
-    private void stepDown(RaftEvent reason) {
-        listener.countEvent(reason);
-        transitions.stepDownAndPostponeCampaign(CAMPAIGN_BACKOFF_MILLIS);
+    /** Returns whether every election needs this replica's vote, while its log is stalled or no other voter is healthy. */
+    private boolean needsStalledVoter() {
+        boolean hasHealthyVoter = false;
+        for (Replicator replicator : replicators.getAll()) {
+            if (Quorums.isVoter(state.getMembership(), replicator.getReplica().id())) {
+                if (replicator.mayReplaceLeader()) {
+                    return false;
+                }
+                hasHealthyVoter |= replicator.isHealthy();
+            }
+        }
+        return state.isStorageStalled() || !hasHealthyVoter;
     }
 
     /**

@@ -56,15 +56,22 @@ final class LeadershipTransfer {
             return;
         }
         if (transferee != null) {
-            transferee = null;
-            deadlineMillis = nowMillis + RETRY_MILLIS;
-            listener.countEvent(RaftEvent.TRANSFER_CANCELLED);
-            listener.notifyLeadershipChange();
+            cancelTransfer();
             return;
         }
         transferee = selectTransferee();
         if (transferee != null) {
             deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+        }
+    }
+
+    /** Does nothing unless a transfer is in progress. */
+    void cancelTransfer() {
+        if (transferee != null) {
+            transferee = null;
+            deadlineMillis = clock.getNowMillis() + RETRY_MILLIS;
+            listener.countEvent(RaftEvent.TRANSFER_CANCELLED);
+            listener.notifyLeadershipChange();
         }
     }
 

@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -370,6 +371,7 @@ public final class RaftGroup implements EntryReader {
     /** Answers a claim that {@link Leader#addClaim} put into the heartbeat of {@code round}. */
     public ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
         ClaimReply.Builder reply = follower.receiveClaim(from, claim, round);
+        reply.setNeedsLeaderForQuorum(needsForQuorum(from));
         // A leader with an older directory must not promote a replica that is about to be erased.
         return reply.setReady(reply.getReady() && members.isLocalListed());
     }
@@ -505,6 +507,18 @@ public final class RaftGroup implements EntryReader {
     @Override
     public String toString() {
         return identity.partition() + "/" + directory.getRegionName(identity.home());
+    }
+
+    /** Returns whether this replica and the other voters that it reaches are no quorum without {@code excluded}. */
+    private boolean needsForQuorum(Replica excluded) {
+        IntToLongFunction voteCounts = voterId -> {
+            boolean isAvailable = voterId == getReplicaId();
+            for (Replica voter : members.listOtherVoters()) {
+                isAvailable |= voter.id() == voterId && voterId != excluded.id() && transport.isReachable(voter);
+            }
+            return isAvailable ? 1 : 0;
+        };
+        return members.isLocalVoter() && Quorums.computeQuorumValue(state.getMembership(), voteCounts) == 0;
     }
 
     private void filterEntry(long index) {

@@ -93,6 +93,7 @@ final class Replicator {
     private long healthySinceMillis = NOT_READY;
     private boolean warmingUp;
     private boolean returning;
+    private boolean needsLeaderForQuorum;
 
     /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
     private int slackMillis;
@@ -248,6 +249,15 @@ final class Replicator {
         return healthySinceMillis <= clock.getNowMillis() - durationMillis;
     }
 
+    /** Returns whether the follower is reachable, and has not reported that it lacks a quorum without this leader. */
+    boolean mayReplaceLeader() {
+        return transport.isReachable(replica) && !needsLeaderForQuorum;
+    }
+
+    boolean isHealthy() {
+        return transport.isHealthy(replica);
+    }
+
     /** Returns whether the follower should take over only if no other can. */
     boolean isWarmingUp() {
         return warmingUp;
@@ -271,6 +281,7 @@ final class Replicator {
         pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
         returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
+        needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();
         appliedIndex = reply.getAppliedIndex();
         needsRedundantIndex = reply.getNeedsRedundantIndex();
         healthySinceMillis =

@@ -14,6 +14,15 @@ public final class ShardHealth {
     /** The same for bulk copies. It is lower, so that they never cause the refusal of a write. */
     private static final int BULK_CHECKPOINTS = 2;
 
+    /** Exceeds the interval between the peaks of unsaved changes under overload. */
+    private static final long MIN_HEADROOM_MILLIS = 30_000;
+
+    /** The total time of refusing writes from which checkpoints count as slow. */
+    private static final long SLOW_CHECKPOINT_MILLIS = 2_000;
+
+    /** That total is reset when no checkpoint has lagged for this long. */
+    private static final long LAG_EXPIRY_MILLIS = 10_000;
+
     private static final long LOAD_SAMPLE_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
@@ -25,6 +34,10 @@ public final class ShardHealth {
     private final RefusedReports refusedReports = new RefusedReports();
     private long sampleStartMillis;
     private long sampledRequestCount;
+    private long backlogMillis;
+    private long lagExpiryMillis = Long.MIN_VALUE;
+    private long headroomStartMillis = Long.MIN_VALUE;
+    private boolean hasCheckpointHeadroom;
     private boolean busy;
     private boolean shuttingDown;
     private boolean diskFull;
@@ -80,6 +93,28 @@ public final class ShardHealth {
     /** Returns whether bulk copies and the writes of hot customers must wait for the running checkpoint. */
     public boolean isCheckpointLagging() {
         return store.getDirtyBytes() > BULK_CHECKPOINTS * checkpointBytes;
+    }
+
+    /** Updates {@link #hasSlowCheckpoints} and {@link #hasCheckpointHeadroom}. It is called every {@code tickMillis}. */
+    public void sampleUnsavedChanges(long nowMillis, long tickMillis) {
+        if (isCheckpointLagging()) {
+            backlogMillis += isBacklogged() ? tickMillis : 0;
+            lagExpiryMillis = nowMillis + LAG_EXPIRY_MILLIS;
+            headroomStartMillis = nowMillis + MIN_HEADROOM_MILLIS;
+        } else if (nowMillis >= lagExpiryMillis) {
+            backlogMillis = 0;
+        }
+        hasCheckpointHeadroom = nowMillis >= headroomStartMillis;
+    }
+
+    /** Returns whether unsaved changes have recently kept this shard from accepting writes for seconds. */
+    public boolean hasSlowCheckpoints() {
+        return backlogMillis >= SLOW_CHECKPOINT_MILLIS;
+    }
+
+    /** Returns whether no checkpoint has lagged for {@link #MIN_HEADROOM_MILLIS}, or since the start. */
+    public boolean hasCheckpointHeadroom() {
+        return hasCheckpointHeadroom;
     }
 
     /** Returns whether this shard is a good choice as a leader. */

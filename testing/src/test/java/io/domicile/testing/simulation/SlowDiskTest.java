@@ -3,7 +3,9 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.Request;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,21 +50,78 @@ class SlowDiskTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(value = "A stalled leader steps down without a successor", withExceptions = KnownBugException.class)
-    void survivorsServeReadsWhileSyncsExceedTheStallTime() {
+    @ParameterizedTest
+    @CsvSource({"2500, 2500", "2500, 0", "0, 2500"})
+    void survivorsServeReadsWhileSyncsExceedTheStallTime(int leaderSyncMillis, int followerSyncMillis) {
         FaultScript.run(script -> {
             script.getNode(EU, 2).holdDown(true);
             script.runForMillis(3_000);
-            delaySyncs(script.getNode(EU, 0), 2_500);
-            delaySyncs(script.getNode(EU, 1), 2_500);
+            delaySyncs(script.getNode(EU, 0), leaderSyncMillis);
+            delaySyncs(script.getNode(EU, 1), followerSyncMillis);
 
             for (int count = 0; count < 10; count++) {
                 script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
                 script.runForMillis(3_000);
-                KnownBugException.throwIf(
-                        script.call(EU, script.createGet("key")).hasFailure(), "read " + count + " failed");
+                assertThat(script.call(EU, script.createGet("key")).hasFailure())
+                        .as("failure of read %d", count)
+                        .isFalse();
             }
+        });
+    }
+
+    /** The home is pinned, because reads would wait for the commit of an automatic re-home. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void survivorsServeReadsWhileOneOfTheirDisksHangs(int hungRegion) {
+        FaultScript.run(script -> {
+            Request.Builder pinning = script.createRehome(0).toBuilder();
+            pinning.getRehomeBuilder().setPinned(true);
+            script.call(EU, pinning.build());
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delaySyncs(script.getNode(EU, hungRegion), 20_000);
+
+            for (int count = 0; count < 20; count++) {
+                script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
+                script.runForMillis(3_000);
+                assertThat(script.read(EU, "key")).isEqualTo("old");
+            }
+            assertThat(script.sumCounters(EU, "commit_timeouts")).isZero();
+        });
+    }
+
+    @Test
+    void stalledLeaderStepsDownWhenItsFollowerReachesTheThirdRegion() {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 0);
+            SimulatedNode third = script.getNode(EU, 2);
+            third.holdDown(true);
+            script.runForMillis(3_000);
+            delaySyncs(leader, 60_000);
+            script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("other", "value"));
+            script.runForMillis(5_000);
+            assertThat(script.countLedGroups(leader)).isPositive();
+            assertThat(script.getCounter(leader, "disk_stalls")).isPositive();
+
+            script.cutLinks((from, to) -> Set.of(from, to).equals(Set.of(leader.machine, third.machine)));
+            third.release();
+            script.runForMillis(10_000);
+
+            assertThat(script.countLedGroups(leader)).isZero();
+            script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A replica with a stalled log elects no leader", withExceptions = KnownBugException.class)
+    void survivorsElectLeadersWhileSyncsExceedTheStallTime() {
+        FaultScript.run(script -> {
+            delaySyncs(script.getNode(EU, 1), 2_500);
+            delaySyncs(script.getNode(EU, 2), 2_500);
+            script.getNode(EU, 0).holdDown(true);
+            script.runForMillis(30_000);
+
+            KnownBugException.throwIf(script.call(EU, script.createGet("key")).hasFailure(), "the read failed");
         });
     }
 

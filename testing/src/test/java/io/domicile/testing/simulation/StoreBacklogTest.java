@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.core.host.ShardSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checkpoints are slow while the log syncs in time, so the unsaved changes exceed their limit. */
 class StoreBacklogTest {
@@ -15,7 +16,6 @@ class StoreBacklogTest {
             FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes(), CHECKPOINT_BYTES);
 
     @Test
-    @ExpectedToFail(value = "A backlogged leader keeps its groups", withExceptions = KnownBugException.class)
     void otherRegionsServeWritesOfBackloggedHome() {
         FaultScript.run(SETTINGS, script -> {
             SimulatedNode home = script.getNode(EU, 0);
@@ -24,11 +24,67 @@ class StoreBacklogTest {
             writeUntilBacklogged(script, home);
             script.runForMillis(5_000);
 
-            KnownBugException.throwIf(
-                    script.call(EU, script.createPut("key", "new")).hasFailure(),
-                    "the write failed, although two regions are healthy");
+            script.write(EU, "key", "new");
             delayCheckpoints(home, Duration.ZERO);
             script.runForMillis(60_000);
+        });
+    }
+
+    @Test
+    void groupsReturnOnlyAfterTheBacklogHasEnded() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            long groupCount = script.countLedGroups(home);
+            long handoverCount = script.sumCounters(EU, "handovers_won");
+            delayCheckpoints(home, Duration.ofSeconds(60));
+            writeUntilBacklogged(script, home);
+
+            script.runForMillis(50_000);
+            assertThat(script.countLedGroups(home)).isZero();
+            delayCheckpoints(home, Duration.ZERO);
+            script.waitUntilSettled();
+
+            assertThat(script.sumCounters(EU, "handovers_won")).isEqualTo(handoverCount + 2 * groupCount);
+        });
+    }
+
+    /** At least two replicas are too slow for the writes, so no other leader could commit more of them. */
+    @ParameterizedTest
+    @CsvSource({"300, 300, 300", "3000, 2000, 1000", "20000, 20000, 20000", "3000, 3000, 0"})
+    void overloadCausesNoHandoverForLoad(int firstMillis, int secondMillis, int thirdMillis) {
+        FaultScript.run(SETTINGS, script -> {
+            delayCheckpoints(script.getNode(EU, 0), Duration.ofMillis(firstMillis));
+            delayCheckpoints(script.getNode(EU, 1), Duration.ofMillis(secondMillis));
+            delayCheckpoints(script.getNode(EU, 2), Duration.ofMillis(thirdMillis));
+
+            boolean wasBacklogged = false;
+            for (int index = 0; index < 1_000; index++) {
+                script.startCall(
+                        script.cluster.listClients(EU).getFirst(), script.createPut("key/" + index, "v".repeat(5_000)));
+                script.runForMillis(50);
+                wasBacklogged |= script.getNode(EU, 0).findShard(0).store.getDirtyBytes() > 3 * CHECKPOINT_BYTES;
+            }
+
+            assertThat(wasBacklogged).isTrue();
+            assertThat(script.sumCounters(EU, "handovers_for_load")).isZero();
+            script.cluster.listNodes(EU).forEach(node -> delayCheckpoints(node, Duration.ZERO));
+            script.runForMillis(60_000);
+        });
+    }
+
+    @Test
+    void backloggedLeaderKeepsItsGroupsWhileARegionIsDown() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            long groupCount = script.countLedGroups(home);
+            delayCheckpoints(home, Duration.ofSeconds(60));
+            writeUntilBacklogged(script, home);
+            script.runForMillis(10_000);
+
+            assertThat(script.countLedGroups(home)).isEqualTo(groupCount);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
 
