@@ -6,14 +6,14 @@
 
 **Cause.** `FairExecutor` limited only requests above `MAX_SMALL_BYTES` per user.
 
-**Fix.** A smaller request is charged its body and the larger of its connection's previous result and its user's moving average. Those above 16 KiB share 2 MiB per user
-in `TransferQueue`. A limit on the request count would let requests for one unavailable shard block the user's small requests.
-With the same load on three CPUs, the median is 46 ms (one run).
+**Fix.** A smaller request is charged its body and its connection's previous result, or at first its user's moving average. Those above 16 KiB share 2 MiB per user
+in `TransferQueue`, each for at most 50 ms. Models that tested two earlier versions showed why:
 
-**Cost.** One user runs at most 9 requests of 250,000 bytes, or 128 of 16 KiB, at a time on a node. Others wait, and get 429 after 3 s,
-also if the running ones wait for an unavailable shard. While a user's average result exceeds 16 KiB, its small reads wait too.
+- The first used only the connection's previous result, and narrowed the test to that. The first read of a connection had no limit.
+- The second charged the user's average for every read and transaction, until it ended. With two nodes paused, reads of unavailable partitions
+  filled the queue. Payments to healthy ones had a median latency of 3,003 ms instead of 8 ms, and half got 429.
 
-The first fix used only the connection's previous result, and narrowed the test to that. A model that reviewed it pointed out that the first read
-of a connection still had no limit.
+**Cost.** One user runs 9 requests of 250,000 bytes, or 128 of 16 KiB, at a time on a node. Others wait, and get 429 after 3 s.
+If requests take over 50 ms, the limit becomes a rate of 40 MiB/s, which does not protect a slower link.
 
-**Test.** `HttpConnectionTest.limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers`, and the four tests after it.
+**Test.** `HttpConnectionTest.limitsTheSmallReadsThatOneUserQueuesAheadOfOtherUsers`, and the five tests after it.

@@ -34,7 +34,12 @@ final class ClientDefects {
 
     /** Throws {@code invalid_argument} if the key may have lost characters. */
     static void checkIdempotencyKey(HttpHeaders headers) {
-        if (headers.get("Idempotency-Key", "").contains("?")) {
+        String key = headers.get("Idempotency-Key", "");
+        if (key.contains(" ") && headers.get("User-Agent", "").startsWith("Jetty/")) {
+            throw reportInvalid("Idempotency-Key contains a space, which Jetty sends for a non-ASCII character;"
+                    + " use an ASCII key without spaces");
+        }
+        if (key.contains("?")) {
             throw reportInvalid("Idempotency-Key contains '?', which HTTP libraries send for a non-ASCII character;"
                     + " use an ASCII key without '?'");
         }

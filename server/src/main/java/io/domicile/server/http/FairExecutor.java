@@ -20,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 /**
  * Charges the large requests of one connection to its user before they run. The size of a result is not known in advance, so
  * a request first runs with a limit on it. If the shard refuses that, the request is large, and runs again in its turn.
- * Below that limit, a request is charged its body and the larger of the connection's previous result and its user's average.
+ * Below that limit, a request is charged its body and the connection's previous result, or at first its user's average.
  */
 final class FairExecutor implements RequestExecutor {
     static final int MAX_SMALL_BYTES = 256 << 10;
@@ -42,7 +42,7 @@ final class FairExecutor implements RequestExecutor {
     private final Channel channel;
     private final MemoryBudget.Account account;
     private final ResultSizeEstimate userEstimate;
-    private volatile int previousResultBytes;
+    private volatile int previousResultBytes = -1;
 
     FairExecutor(RequestExecutor delegate, TransferQueue transfers, Channel channel, MemoryBudget.Account account) {
         this.delegate = delegate;
@@ -65,7 +65,7 @@ final class FairExecutor implements RequestExecutor {
             return executeSmallRequest(caller, head, body, startNanos, body.length);
         }
         head.setMaxReadBytes(MAX_SMALL_BYTES);
-        int resultBytes = Math.max(previousResultBytes, userEstimate.getBytes());
+        int resultBytes = previousResultBytes < 0 ? userEstimate.getBytes() : previousResultBytes;
         return executeSmallRequest(caller, head, body, startNanos, body.length + resultBytes)
                 .thenApply(response -> {
                     previousResultBytes = response.content().readableBytes();

@@ -23,6 +23,9 @@ public final class TransferQueue {
     /** Bounds the work that one user's medium requests queue ahead of other users. */
     static final long MAX_RUNNING_BYTES = 2 << 20;
 
+    /** A medium request that runs longer probably waits for an unavailable shard, and must not block requests for others. */
+    static final long MAX_CHARGE_MILLIS = 50;
+
     /** How often the first waiting request of a user asks for memory. */
     static final long RETRY_MILLIS = 10;
 
@@ -67,7 +70,12 @@ public final class TransferQueue {
             long timeoutMillis,
             Supplier<CompletableFuture<T>> request) {
         QueueKey key = new QueueKey(account.getUser(), false);
-        return runQueuedTransfer(addTransfer(key, channel, account, 0, estimatedBytes), timeoutMillis, request);
+        Transfer transfer = addTransfer(key, channel, account, 0, estimatedBytes);
+        return runQueuedTransfer(transfer, timeoutMillis, () -> {
+            Future<?> expiry =
+                    channel.eventLoop().schedule(transfer::removeTransfer, MAX_CHARGE_MILLIS, TimeUnit.MILLISECONDS);
+            return request.get().whenComplete((_, _) -> expiry.cancel(false));
+        });
     }
 
     private static <T> CompletableFuture<T> runQueuedTransfer(
@@ -98,6 +106,7 @@ public final class TransferQueue {
         private final long chargedBytes;
         private final CompletableFuture<Void> admission = new CompletableFuture<>();
         private boolean isRetryScheduled;
+        private boolean isRemoved;
 
         Transfer(
                 QueueKey key,
@@ -133,6 +142,10 @@ public final class TransferQueue {
 
         void removeTransfer() {
             synchronized (TransferQueue.this) {
+                if (isRemoved) {
+                    return;
+                }
+                isRemoved = true;
                 user.runningBytes -= user.waitingTransfers.remove(this) ? 0 : chargedBytes;
                 if (user.runningBytes == 0 && user.waitingTransfers.isEmpty()) {
                     usersByKey.remove(key);

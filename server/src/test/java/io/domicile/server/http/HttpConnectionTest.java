@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -359,6 +360,23 @@ class HttpConnectionTest {
     }
 
     @Test
+    void refusesASpaceInAnIdempotencyKeyOnlyFromJetty() {
+        assertThat(sendKey("Jetty/12.0.22", "pay- -1"))
+                .startsWith("HTTP/1.1 400")
+                .contains("non-ASCII");
+        assertThat(calls).isEmpty();
+
+        sendKey("curl/8", "pay- -1");
+        assertThat(calls).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "HTTP drops whitespace around a header's value", withExceptions = AssertionError.class)
+    void refusesAnIdempotencyKeyWhoseLastCharacterJettyHasReplaced() {
+        assertThat(sendKey("Jetty/12.0.22", "pay- ")).startsWith("HTTP/1.1 400");
+    }
+
+    @Test
     void acceptsAnEncodedQuestionMarkInAnIdempotencyKey() {
         sendKey("curl/8", "pay-%3F");
         assertThat(calls).hasSize(1);
@@ -402,18 +420,35 @@ class HttpConnectionTest {
     }
 
     @Test
-    void limitsReadsThatAlternateBetweenSmallAndMediumResults() {
-        List<EmbeddedChannel> channels = openReadingConnections(300, 250_000);
-        sendOnAll(channels.subList(0, 1), GET);
-        completeLastCall(new byte[1]);
-        assertThat(readOutput(channels.getFirst())).startsWith("HTTP/1.1 200");
-        calls.clear();
-
-        sendOnAll(channels.reversed(), GET);
+    void doesNotChargeAConnectionWithSmallResultsForTheOtherConnectionsOfItsUser() {
+        List<EmbeddedChannel> smallChannels = openReadingConnections(1, 100);
+        List<EmbeddedChannel> channels = openReadingConnections(20, 250_000);
+        sendOnAll(channels, GET);
+        sendOnAll(smallChannels, GET);
         int runningCount = calls.size();
         channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+        smallChannels.forEach(EmbeddedChannel::finishAndReleaseAll);
 
-        assertThat(runningCount).isEqualTo(9);
+        assertThat(runningCount).isEqualTo(10);
+    }
+
+    @Test
+    void startsFurtherMediumReadsWhileEarlierOnesWaitForAnUnavailableShard() {
+        List<EmbeddedChannel> channels = openReadingConnections(30, 250_000);
+        sendOnAll(channels, GET);
+        for (EmbeddedChannel connection : channels.subList(0, 9)) {
+            connection.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+            connection.runScheduledPendingTasks();
+        }
+        channels.forEach(EmbeddedChannel::runPendingTasks);
+        int countAfterWait = calls.size();
+        calls.getFirst().result().complete(Responses.createEmptyResponse(HttpResponseStatus.NO_CONTENT));
+        channels.forEach(EmbeddedChannel::runPendingTasks);
+        int countAfterLateResult = calls.size();
+        channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+
+        assertThat(countAfterWait).isEqualTo(18);
+        assertThat(countAfterLateResult).as("a charge is released once").isEqualTo(18);
     }
 
     @Test
