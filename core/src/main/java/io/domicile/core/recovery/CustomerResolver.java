@@ -44,6 +44,8 @@ final class CustomerResolver {
     private final Placement.Builder placement;
     private final Map<Integer, Move> moves = new TreeMap<>();
     private Set<String> reconcilingJurisdictions = Set.of();
+    private Set<String> recoveredJurisdictions = Set.of();
+    private @Nullable Location localLocation;
 
     /** Edits {@code change}, the next one after {@code previous}. {@code records} has one per jurisdiction at most. */
     CustomerResolver(
@@ -60,6 +62,7 @@ final class CustomerResolver {
         this.wallMillis = wallMillis;
         this.change = change;
         placement = previous.getPlacement().toBuilder();
+        localLocation = Location.deduce(previous, jurisdiction);
         // A restored log can hold an uncommitted move whose attempt a move to another destination then took.
         placement.getMovesList().stream()
                 .filter(move -> move.getInbound() || Moves.isCommitted(move) || !hasOtherDestination(move))
@@ -89,6 +92,16 @@ final class CustomerResolver {
     /** Names the jurisdictions that are recovering too, whether or not they have a record of the customer. */
     void setReconcilingJurisdictions(Set<String> jurisdictions) {
         reconcilingJurisdictions = jurisdictions;
+    }
+
+    /** Names the jurisdictions that may have forgotten a move of the customer, and will not reconcile it again. */
+    void setRecoveredJurisdictions(Set<String> jurisdictions) {
+        recoveredJurisdictions = jurisdictions;
+    }
+
+    /** Applies {@code arrival} to the local header. The caller has applied it to the records. */
+    void replaceLocalLocation(ForgottenArrival arrival) {
+        localLocation = localLocation == null ? null : arrival.replaceLocation(localLocation);
     }
 
     /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
@@ -218,7 +231,7 @@ final class CustomerResolver {
      * here wins it, since it follows the source's commit of that attempt.
      */
     private @Nullable Location findNewestLocation() {
-        Location local = Location.deduce(previous, jurisdiction);
+        Location local = localLocation;
         Location foreign = records.stream()
                 .map(ForeignRecord::location)
                 .max(Comparator.comparingInt(Location::attempt))
@@ -272,7 +285,13 @@ final class CustomerResolver {
             List<Integer> unclaimed = listUnclaimedArrivals(record, records);
             for (int attempt : record.streamArrivals().toArray()) {
                 Move move = moves.get(attempt);
-                if (move == null ? unclaimed.contains(attempt) : !move.getInbound() && !Moves.isCommitted(move)) {
+                // An earlier recovery of the destination can have found this move unfinished, and still wait for it.
+                boolean isForgottenAsDone = move != null
+                        && move.getState() == MoveState.MOVE_STATE_DONE
+                        && recoveredJurisdictions.contains(record.jurisdiction());
+                if ((move == null || isForgottenAsDone)
+                        ? unclaimed.contains(attempt)
+                        : !move.getInbound() && !Moves.isCommitted(move)) {
                     decideMove(attempt, record, MoveState.MOVE_STATE_ERASING);
                 }
             }
@@ -299,13 +318,22 @@ final class CustomerResolver {
             }
         }
         // The destination may have staged a stream of a term that was lost, and would refuse every lower one.
-        moves.replaceAll((_, move) -> Moves.isUndecided(move)
+        moves.replaceAll((_, move) -> Moves.isUndecided(move) || isForgottenAtDestination(move)
                 ? move.toBuilder()
                         .setState(MoveState.MOVE_STATE_ABORTING)
                         .setDecisionSequence(change.getHeader().getSequence())
+                        .clearReceipt()
                         .build()
                 : move);
         return revokesCommit;
+    }
+
+    /** Such a destination would never acknowledge the commit. It does acknowledge an abort, after its lost disks are retired. */
+    private boolean isForgottenAtDestination(Move move) {
+        String destination = move.getDestinationJurisdiction();
+        return move.getState() == MoveState.MOVE_STATE_ERASING
+                && recoveredJurisdictions.contains(destination)
+                && ForgottenArrival.isUnknown(new Location(move.getAttempt(), destination), records);
     }
 
     private void decideMove(int attempt, ForeignRecord destination, MoveState state) {
@@ -329,10 +357,7 @@ final class CustomerResolver {
                 .filter(move -> move.getState() != MoveState.MOVE_STATE_DONE && !isAborted(move))
                 .mapToInt(move -> move.getAttempt() - 1)
                 .min()
-                .orElseGet(() -> records.stream()
-                        .mapToInt(record -> record.location().attempt())
-                        .max()
-                        .orElse(0));
+                .orElseGet(this::findNewestSettledAttempt);
         settledAttempt = placement.getMoveSourcesList().stream()
                 .filter(this::isLostAtSource)
                 .mapToInt(source -> source.getAttempt() - 1)
@@ -347,6 +372,17 @@ final class CustomerResolver {
                     .filter(move -> move.getToRequester() && move.getState() == MoveState.MOVE_STATE_ERASING)
                     .forEach(move -> Moves.recordSource(placement, move.getAttempt(), source.jurisdiction()));
         }
+    }
+
+    /** Without an unfinished inbound move, a source that has recovered has finished its move or has forgotten it. */
+    private int findNewestSettledAttempt() {
+        return IntStream.concat(
+                        records.stream().mapToInt(record -> record.location().attempt()),
+                        placement.getMoveSourcesList().stream()
+                                .filter(source -> recoveredJurisdictions.contains(source.getJurisdiction()))
+                                .mapToInt(MoveSource::getAttempt))
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether the source of an arrival is recovering from a state before it. It resumes only an unsettled move. */

@@ -49,6 +49,10 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
                 || summary.getResidence() == Residence.RESIDENCE_FROZEN;
     }
 
+    boolean isServingHome() {
+        return !summary.getReconciling() && (isResident() || summary.getLost());
+    }
+
     /** Returns whether this jurisdiction is recovering, and has complete records that are newer than those of {@code header}. */
     boolean hasRestoredCopyAfter(CustomerHeader header) {
         return summary.getReconciling() && hasCompleteCopy() && compareCopy(header) > 0;

@@ -44,6 +44,11 @@ final class InventoryPage {
     /** For each jurisdiction that reconciles, the lowest cursor of its three groups. */
     private final Map<String, Digest> cursors = new TreeMap<>();
 
+    /** For each jurisdiction, the highest cursor of its three groups. */
+    private final Map<String, Digest> highestCursors = new TreeMap<>();
+
+    private final Set<String> jurisdictionsWithFinishedGroup = new TreeSet<>();
+    private final Set<Digest> movedDigests;
     private Digest last;
     private long resendMillis;
 
@@ -60,6 +65,7 @@ final class InventoryPage {
         this.border = border;
         this.first = first;
         this.last = last;
+        this.movedDigests = Set.copyOf(movedDigests);
         InventoryQuery.Builder builder = InventoryQuery.newBuilder().setQueryId(random.nextLong());
         movedDigests.forEach(digest -> builder.addMovedDigests(digest.high()).addMovedDigests(digest.low()));
         query = builder.build();
@@ -111,6 +117,18 @@ final class InventoryPage {
                 .filter(entry -> entry.getValue().compareTo(digest) <= 0)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns whether any group of {@code jurisdiction} had reconciled {@code digest} when it answered. */
+    boolean hasReconciledGroup(String jurisdiction, Digest digest) {
+        Digest cursor = highestCursors.get(jurisdiction);
+        return jurisdictionsWithFinishedGroup.contains(jurisdiction)
+                || (cursor != null && cursor.compareTo(digest) > 0);
+    }
+
+    /** Returns whether the query has asked for {@code digest} even where its header shows no move. */
+    boolean hasQueriedDigest(Digest digest) {
+        return movedDigests.contains(digest);
     }
 
     List<ForeignRecord> getRecords(Digest digest) {
@@ -184,10 +202,11 @@ final class InventoryPage {
             lostDiskJurisdictions.add(jurisdiction);
         }
         if (reply.hasCursorDigestHigh()) {
-            cursors.merge(
-                    jurisdiction,
-                    new Digest(reply.getCursorDigestHigh(), reply.getCursorDigestLow()),
-                    BinaryOperator.minBy(Digest::compareTo));
+            Digest cursor = new Digest(reply.getCursorDigestHigh(), reply.getCursorDigestLow());
+            cursors.merge(jurisdiction, cursor, BinaryOperator.minBy(Digest::compareTo));
+            highestCursors.merge(jurisdiction, cursor, BinaryOperator.maxBy(Digest::compareTo));
+        } else {
+            jurisdictionsWithFinishedGroup.add(jurisdiction);
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {

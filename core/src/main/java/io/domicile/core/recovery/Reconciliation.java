@@ -43,6 +43,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,6 +106,9 @@ final class Reconciliation {
     private Map<String, Integer> pageIncarnations = Map.of();
 
     private Set<MoveId> earlierUnclaimedArrivals = Set.of();
+
+    /** The customers whose moves only other jurisdictions show, and whom the next query must name. */
+    private final NavigableSet<Digest> foreignMovedDigests = new TreeSet<>();
 
     /** The customers that are marked as lost and not reported yet, because another recovery can still claim them. */
     private final NavigableSet<Digest> claimableLosses = new TreeSet<>();
@@ -270,7 +275,8 @@ final class Reconciliation {
         Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
         boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
         earlierUnclaimedArrivals = unclaimedArrivals;
-        if (!isConfirmed) {
+        boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(complete));
+        if (!isConfirmed || hasUnqueriedDigests) {
             return;
         }
         NavigableSet<Digest> digests = new TreeSet<>(listedSequences.keySet());
@@ -286,8 +292,20 @@ final class Reconciliation {
         Digest firstDeferred = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             List<ForeignRecord> records = complete.getRecords(digest);
-            boolean awaitsHome = tryClaimOwnership(digest, records, complete);
-            if (firstDeferred == null && (awaitsHome || !tryReconcileCustomer(digest, records, erasures, complete))) {
+            ForgottenArrival forgotten = findForgottenArrival(digest, complete);
+            boolean isUndetermined = false;
+            if (forgotten != null) {
+                // While only some of its groups have passed the customer, the owning one may still find the arrival.
+                isUndetermined = forgotten
+                                .replacementHome()
+                                .equals(localShard.getJurisdiction().name())
+                        && complete.listUnreconciledJurisdictions(digest)
+                                .contains(forgotten.location().jurisdiction());
+                records = forgotten.replaceLocations(records);
+            }
+            boolean awaitsHome = isUndetermined || tryClaimOwnership(digest, records, complete);
+            if (firstDeferred == null
+                    && (awaitsHome || !tryReconcileCustomer(digest, records, forgotten, erasures, complete))) {
                 firstDeferred = digest;
             }
         }
@@ -297,6 +315,49 @@ final class Reconciliation {
         }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
         cursor = isLast ? null : complete.getLast().getSuccessor();
+    }
+
+    /** Lists the customers whom a recovered jurisdiction may serve without having listed them. */
+    private List<Digest> listUnqueriedDigests(InventoryPage complete) {
+        return complete.listDigests().stream()
+                .filter(digest -> !complete.hasQueriedDigest(digest))
+                .filter(digest -> {
+                    List<ForeignRecord> records = complete.getRecords(digest);
+                    return records.stream().noneMatch(ForeignRecord::isServingHome)
+                            && streamRecoveredJurisdictions()
+                                    .anyMatch(name -> records.stream()
+                                            .noneMatch(record ->
+                                                    record.jurisdiction().equals(name)));
+                })
+                .toList();
+    }
+
+    private Stream<String> streamRecoveredJurisdictions() {
+        return pageIncarnations.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(Map.Entry::getKey);
+    }
+
+    /** A jurisdiction that has erased the customer is its last home, even if it lists no move. */
+    private @Nullable ForgottenArrival findForgottenArrival(Digest digest, InventoryPage complete) {
+        Set<String> recoveredJurisdictions = streamRecoveredJurisdictions()
+                .filter(name -> complete.hasReconciledGroup(name, digest)
+                        && !complete.getErasingJurisdictions(digest).contains(name))
+                .collect(Collectors.toSet());
+        List<ForeignRecord> records = complete.getRecords(digest);
+        if (recoveredJurisdictions.isEmpty() || (records.isEmpty() && !complete.hasQueriedDigest(digest))) {
+            return null;
+        }
+        String jurisdiction = localShard.getJurisdiction().name();
+        CustomerHeader header = customers.getHeader(digest);
+        return header.getPlacement().getHome() != group.getHome()
+                ? null
+                : ForgottenArrival.find(
+                        jurisdiction,
+                        Location.deduce(header, jurisdiction),
+                        records,
+                        complete.listUnreconciledJurisdictions(digest),
+                        recoveredJurisdictions);
     }
 
     /**
@@ -342,11 +403,16 @@ final class Reconciliation {
         listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
         last = listed.size() == pageSize ? listed.getLast().digest() : last;
         // Only a jurisdiction that was recovered can serve a customer without a trace of its moves.
-        boolean hasForeignRecovery = pageIncarnations.values().stream().anyMatch(incarnation -> incarnation > 0);
+        boolean hasForeignRecovery = streamRecoveredJurisdictions().findAny().isPresent();
         int maxMovedCount = Math.max(2, pageSize / CUSTOMERS_PER_MOVED_DIGEST);
-        List<Digest> movedDigests = listed.stream()
+        foreignMovedDigests.headSet(first).clear();
+        Stream<Digest> localMovedDigests = listed.stream()
                 .map(RecordStore.IndexEntry::digest)
                 .filter(digest -> hasForeignRecovery && InventoryResponder.isAlwaysListed(customers.getHeader(digest)))
+                .limit(maxMovedCount);
+        List<Digest> movedDigests = Stream.concat(localMovedDigests, foreignMovedDigests.headSet(last, true).stream())
+                .distinct()
+                .sorted()
                 .limit(maxMovedCount)
                 .toList();
         last = movedDigests.size() == maxMovedCount ? movedDigests.getLast() : last;
@@ -369,13 +435,21 @@ final class Reconciliation {
             List<ForeignRecord> records = complete.getRecords(digest);
             records.forEach(record -> CustomerResolver.listUnclaimedArrivals(record, records)
                     .forEach(attempt -> arrivals.add(new MoveId(digest, attempt))));
+            ForgottenArrival forgotten = findForgottenArrival(digest, complete);
+            if (forgotten != null) {
+                arrivals.add(new MoveId(digest, forgotten.location().attempt()));
+            }
         }
         return arrivals;
     }
 
     /** Returns false if the customer must wait for a repair. */
     private boolean tryReconcileCustomer(
-            Digest digest, List<ForeignRecord> records, ProvenErasures erasures, InventoryPage complete) {
+            Digest digest,
+            List<ForeignRecord> records,
+            @Nullable ForgottenArrival forgotten,
+            ProvenErasures erasures,
+            InventoryPage complete) {
         ProvenErasures witnessed = complete.getErasures();
         boolean wasErased =
                 erasures.local().contains(digest) || witnessed.local().contains(digest);
@@ -399,6 +473,12 @@ final class Reconciliation {
                 clock.getWallMillis(),
                 change);
         resolver.setReconcilingJurisdictions(complete.getReconcilingJurisdictions());
+        resolver.setRecoveredJurisdictions(streamRecoveredJurisdictions()
+                .filter(name -> !complete.listUnreconciledJurisdictions(digest).contains(name))
+                .collect(Collectors.toSet()));
+        if (forgotten != null) {
+            resolver.replaceLocalLocation(forgotten);
+        }
         boolean isKnown = Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
         // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
         Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());
