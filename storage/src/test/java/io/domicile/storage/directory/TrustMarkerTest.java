@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -330,6 +331,19 @@ class TrustMarkerTest {
         changeStoreOfTruncatedLog("echo newer | tee $STORE/manifest-* && rm $STORE/segment-0");
 
         assertThat(isUntrusted()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The file times equal those after the cleaner", withExceptions = AssertionError.class)
+    void restoreThatEndsWithDeletionBesideLegacyMarkerIsRecognized() throws Exception {
+        writeLegacyMarker();
+        runShell("touch data/shard-0/store/manifest-b");
+        changeStoreAfterBackup("echo new | tee $STORE/segment-1 $STORE/manifest-*");
+        writeLogOfFormat4(2);
+
+        runShell("cp backup/*-* data/shard-0/store && rm data/shard-0/store/segment-1");
+
+        assertUpgradeIsRefused();
     }
 
     @ParameterizedTest
