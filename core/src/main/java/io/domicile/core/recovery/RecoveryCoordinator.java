@@ -69,8 +69,11 @@ public final class RecoveryCoordinator {
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
     private @Nullable ProvenErasures erasures;
 
-    /** The value of {@link Counter#ERASURES_REPEATED} when the current incarnation started. */
+    /** The value of {@link Counter#ERASURES_REPEATED} when the lists of customers were last cleared. */
     private long earlierErasureCount;
+
+    /** The last ordered incarnation that continues an unfinished recovery, or 0. */
+    private int continuingIncarnation;
 
     public RecoveryCoordinator(
             LocalShard localShard,
@@ -157,6 +160,9 @@ public final class RecoveryCoordinator {
             surveyJurisdictions();
         } else if (!order.getStart()) {
             if (incarnation > incarnations.getCurrent() && incarnation >= incarnations.getLastOrdered()) {
+                if (order.getContinuesRecovery()) {
+                    continuingIncarnation = incarnation;
+                }
                 incarnations.storeOrder(
                         incarnation,
                         session.getLineage().getId(),
@@ -186,11 +192,13 @@ public final class RecoveryCoordinator {
         planExecutor.startIncarnation(incarnation);
         onJoin.run();
         erasures = null;
-        undoneMoves.clearMoves();
-        earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
-        lostCustomers.clear();
-        unrepeatedErasures.clear();
-        markedCustomers.clearLists();
+        if (incarnation != continuingIncarnation) {
+            undoneMoves.clearMoves();
+            earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
+            lostCustomers.clear();
+            unrepeatedErasures.clear();
+            markedCustomers.clearLists();
+        }
         surveyedJurisdictions.clear();
         reconciliations.clear();
         for (RaftGroup group : partitions.getGroups()) {

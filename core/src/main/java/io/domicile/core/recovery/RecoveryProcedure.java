@@ -86,6 +86,7 @@ public final class RecoveryProcedure {
     private int reerasedCustomerCount;
     private int witnessPollCount;
     private boolean isStored;
+    private boolean continuesRecovery;
 
     public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests) {
         unsurveyedJurisdictions = new TreeSet<>(otherJurisdictions);
@@ -162,6 +163,7 @@ public final class RecoveryProcedure {
                 reports.stream().map(report -> report.status().getRecovery()).toList();
         if (incarnation == 0) {
             requireRecoverable(topology, reports);
+            continuesRecovery |= statuses.stream().anyMatch(status -> status.getPlansCount() > 0);
             statuses.forEach(status -> unsurveyedJurisdictions.removeAll(status.getSurveyedList()));
             if (!unsurveyedJurisdictions.isEmpty() || hasMixedGroup(reports)) {
                 return ForcedRebuild.getDefaultInstance();
@@ -302,6 +304,7 @@ public final class RecoveryProcedure {
                     digest -> order.addForeignErasedDigests(digest.high()).addForeignErasedDigests(digest.low()));
         } else {
             order.setIncludesPlans(true).addAllPlans(plansByPartition.values()).addAllLostDisks(lostDisks);
+            order.setContinuesRecovery(continuesRecovery);
             order.addAllRevokedUsers(Topology.User.encodeAll(revokedUsers));
         }
         return order.build();

@@ -78,6 +78,12 @@ final class RecoveryOperator {
         return topology;
     }
 
+    /** Interrupts the run. The next poll starts another one, which knows nothing of it. */
+    void interruptRun() {
+        procedure = null;
+        lostCustomers.clear();
+    }
+
     void stop() {
         isStopped = true;
     }
