@@ -16,6 +16,6 @@ inside the log. The record that ends the replica is durable by then, so replay d
 Asking the former holder for each erasure was rejected without a trial. It needs a new route between nodes, and leaves the other customers' contents on the disk.
 
 **Tests.** `FullDiskCatalogTest.erasuresFinishAfterAddedNodeHasTakenReplicasOfFullNode` and
-`ContentsEraserTest.rangeErasureOverwritesEveryGenerationOfOnlyItsOwnersOnFullDisk`. No test forces a partition to return during the overwrite.
+`ContentsEraserTest.rangeErasureOverwritesEveryGenerationOfOnlyItsOwnersOnFullDisk`. On real processes, all 80 erasures then finished. No test forces a partition to return during the overwrite.
 
 **Cost.** A full node reads the log's blocks with contents once per released replica. No format or protocol changes.

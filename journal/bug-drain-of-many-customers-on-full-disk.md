@@ -17,3 +17,6 @@ A removed range in the manifest would need no space, but a new format.
 
 **Cost.** Above 131,072 customers, a shard has another spare of 16 MiB per 262,144, which each open zeroes. Removed customers count too, since their entries stay in the index.
 A store of an earlier release gets these spares only if its volume has room.
+
+**On real processes,** with 400,000 customers on one shard and with the [release without a checkpoint](bug-added-node-blocks-erasures.md), the drain of a full node
+ended after 33 s, and later erasures finished.

@@ -19,4 +19,4 @@ miss a store that was copied into a trusted directory.
 **Test.** `SystemCallFailureTest.openSyncsEveryFileAndDirectoryBeforeItsFirstChange`, and the `fsync` cases of
 `persistentErrorStopsTheOpenAndKeepsTheData`. On real processes, all records were intact after the same power cut.
 
-**Cost.** One sync per file at a start, on 32 threads. After a restore, the start waits until the copy is written.
+**Cost.** One sync per file at a start, on 32 threads. With 10,000 clean files on ext4 in a virtual machine, an open took 277 to 298 ms instead of 30 to 39 ms with none. After a restore, the start waits until the copy is written.

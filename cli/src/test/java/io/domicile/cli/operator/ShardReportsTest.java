@@ -241,6 +241,23 @@ class ShardReportsTest {
                 .containsExactly(new DiskState("n0", "0000000000000002", "replaced"));
     }
 
+    @Test
+    void asksToRetireNoDiskThatOnlyFullShardListsBesideItsLeaders() {
+        ShardStatus.Builder fullStatus =
+                createStatus(0, 0, 0).setDiskId(1).setDiskFull(true).addHolders(createHolder(0, 2, false));
+        ShardReport full = createReport(1, fullStatus);
+        ShardReport leader = createReport(0, createStatus(0, 0, 0).setDiskId(3));
+        ShardReport partialLeader = createReport(0, createStatus(0, 0, 2).setDiskId(3));
+        ShardReport listingLeader =
+                createReport(0, createStatus(0, 0, 0).setDiskId(3).addHolders(createHolder(0, 2, false)));
+
+        assertThat(DiskState.listDisksToRetire(TOPOLOGY, List.of(leader, full))).isEmpty();
+        assertThat(DiskState.listDisksToRetire(TOPOLOGY, List.of(partialLeader, full)))
+                .hasSize(1);
+        assertThat(DiskState.listDisksToRetire(TOPOLOGY, List.of(listingLeader, full)))
+                .hasSize(1);
+    }
+
     private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {
         var iterator = List.of(surveys).iterator();
         return JurisdictionHealth.fetchWithConfirmation(() -> CompletableFuture.completedFuture(iterator.next()))

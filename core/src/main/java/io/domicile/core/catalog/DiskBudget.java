@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class DiskBudget {
     /** Space for the write-ahead logs and the checkpoints in progress. */
-    private static final long MIN_RESERVE_BYTES = 1L << 30;
+    static final long MIN_RESERVE_BYTES = 1L << 30;
 
     /** A node also keeps this fraction of its data free, for growth and for replicas above the mean. */
     private static final int RESERVE_DIVISOR = 10;

@@ -19,10 +19,14 @@ public final class Obstacles {
 
     /** Returns the reasons for which the node still holds data, or an empty list if it holds none. */
     public static List<String> listObstacles(Topology topology, Node node, ClusterView view) {
-        if (!view.hasCurrentReports()) {
-            return List.of("the catalog to store reports, which needs free disk space in two running regions");
-        }
         Location location = topology.locateNode(node.id());
+        if (!view.hasCurrentReports()) {
+            // The balancer works from refused reports, which this view lacks.
+            return List.of("the catalog to store reports, which needs free disk space in two running regions; meanwhile"
+                    + " replicas move only to a running node in region "
+                    + location.getRegion().name() + " with over "
+                    + (DiskBudget.MIN_RESERVE_BYTES >> 20) + " MiB free after the copy");
+        }
         MapDraft draft = new MapDraft(topology, location.jurisdiction());
         List<Integer> partitions = topology.listPartitions(node.id());
         if (partitions.isEmpty()) {

@@ -124,7 +124,7 @@ class MapEditsTest {
         assertThat(Obstacles.listObstacles(cluster.topology, cluster.getNode("eu-1-0"), view))
                 .singleElement()
                 .asString()
-                .contains("free disk space");
+                .contains("free disk space", "node in region eu-1 with over 1024 MiB free");
     }
 
     @Test

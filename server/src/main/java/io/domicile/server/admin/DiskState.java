@@ -2,6 +2,7 @@ package io.domicile.server.admin;
 
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.Comparator;
@@ -9,6 +10,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A disk that may hold data.
@@ -27,11 +30,43 @@ public record DiskState(String node, String diskId, String state) {
 
     /** Lists the disks that no node will use again, so that moves and erasures wait for their retirement. */
     public static List<DiskState> listDisksToRetire(Topology topology, List<ShardReport> reports) {
-        return listDisks(topology, reports).stream()
+        return listDisks(topology, removeOutdatedHolders(reports)).stream()
                 .filter(disk -> disk.state.equals(REPLACED)
                         || (disk.state.equals(UNREACHABLE)
                                 && topology.findNode(disk.node).orElseThrow().state() == Topology.NodeState.REMOVED))
                 .toList();
+    }
+
+    /** A full shard may never apply a release, so its holders count only while one of its groups has no other leader. */
+    private static List<ShardReport> removeOutdatedHolders(List<ShardReport> reports) {
+        Set<List<Integer>> ledGroups = reports.stream()
+                .flatMap(report -> report.status().stream())
+                .flatMap(status -> status.getGroupsList().stream())
+                .filter(group -> group.getLeading() && group.getCaughtUp())
+                .map(DiskState::getGroupKey)
+                .collect(Collectors.toSet());
+        return reports.stream()
+                .map(report -> new ShardReport(
+                        report.nodeName(),
+                        report.region(),
+                        report.shardIndex(),
+                        report.status()
+                                .map(status -> isFullFollower(status, ledGroups)
+                                        ? status.toBuilder().clearHolders().build()
+                                        : status),
+                        report.moves(),
+                        report.error()))
+                .toList();
+    }
+
+    private static boolean isFullFollower(ShardStatus status, Set<List<Integer>> ledGroups) {
+        return status.getDiskFull()
+                && status.getGroupsList().stream()
+                        .allMatch(group -> !group.getLeading() && ledGroups.contains(getGroupKey(group)));
+    }
+
+    private static List<Integer> getGroupKey(GroupStatus group) {
+        return List.of(group.getPartition(), group.getHome());
     }
 
     public static List<DiskState> listDisks(Topology topology, List<ShardReport> reports) {

@@ -123,7 +123,7 @@ final class StoreRecovery {
         recovery.rebuildIndex(isCopy);
         space.setCustomerCount(recovery.index.getCustomers().size());
         // The number of customers decides how many of the unlisted files stay as spares.
-        slots.forEach(files::releaseFile);
+        slots.forEach(slot -> files.releaseFile(slot, settings.segmentBytes()));
         space.measureSpace();
 
         return new Result(

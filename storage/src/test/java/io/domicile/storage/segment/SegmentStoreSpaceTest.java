@@ -16,6 +16,7 @@ import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.file.ManifestFiles;
+import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
@@ -189,6 +190,25 @@ class SegmentStoreSpaceTest {
         assertThat(disk.containsBytes(VALUE.getBytes(UTF_8))).isFalse();
         simulation.scheduler.runUntilIdle();
         assertThat(store.hasCapacity()).isTrue();
+    }
+
+    /** A crash between the creation and the allocation of a spare leaves such a file. */
+    @Test
+    void replacesShortSpareSoThatPurgeFitsOnFullDisk() {
+        simulation.openDirectory().reserveFile(SegmentFiles.getFileName(0), 8);
+        simulation.openDirectory().syncDirectory();
+        store = simulation.reopenAfterCrash();
+        applyMutations(CUSTOMER, createRecords(0, 1));
+        store.getDirtyBytes();
+        simulation.scheduler.runUntilIdle();
+        disk.setCapacityBytes(0);
+
+        store.removeCustomers(Digest.MIN, Digest.MAX);
+        AtomicBoolean erased = new AtomicBoolean();
+        store.purge(() -> erased.set(true));
+        simulation.scheduler.runUntilIdle();
+
+        assertThat(erased).isTrue();
     }
 
     /** Like a drain, which removes one partition after another while a checkpoint waits. */

@@ -304,6 +304,12 @@ public final class SegmentFiles implements AutoCloseable {
 
     /** Closes a file that is durably zero, and keeps it as a spare or deletes it. */
     public void releaseFile(int slot) {
+        releaseFile(slot, 0);
+    }
+
+    /** Deletes a file below {@code minSpareBytes}, such as one whose allocation a crash has interrupted. */
+    public void releaseFile(int slot, long minSpareBytes) {
+        boolean isShort = getHandle(slot).sizeBytes < minSpareBytes;
         releaseLock.writeLock().lock();
         try {
             getFile(slot).close();
@@ -313,7 +319,7 @@ public final class SegmentFiles implements AutoCloseable {
         } finally {
             releaseLock.writeLock().unlock();
         }
-        if (getSpareCount() < getMaxSpareCount()) {
+        if (!isShort && getSpareCount() < getMaxSpareCount()) {
             spareSlots.set(slot);
         } else {
             deleteFile(slot);
