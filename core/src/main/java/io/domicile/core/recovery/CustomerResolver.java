@@ -433,6 +433,10 @@ final class CustomerResolver {
                         record.location().attempt(), record.summary().getGeneration()))
                 .map(attempt -> attempt + 1)
                 .reduce(placement.getAttempt(), Math::max));
+        // A concurrent recovery can have a higher incarnation, and hints are ordered by their epochs.
+        placement.setEpoch(records.stream()
+                .mapToLong(record -> record.summary().getEpoch() + 1)
+                .reduce(placement.getEpoch(), Math::max));
         return outcome;
     }
 

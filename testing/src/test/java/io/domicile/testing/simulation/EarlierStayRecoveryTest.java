@@ -104,6 +104,28 @@ class EarlierStayRecoveryTest {
     }
 
     @Test
+    void claimantWithLowerIncarnationExceedsEpochOfFormerHome() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> issuerSnapshots = takeSnapshots(script, EU);
+            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+            Runnable endIssuerLoss = restoreSnapshots(script, EU, issuerSnapshots, true);
+            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+            recoverWithDelay(script, EU, US);
+            endIssuerLoss.run();
+            endDestinationLoss.run();
+
+            script.waitForMoveReport(EU, script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.call(EU, script.createGet("key")).getFailure().getHintEpoch())
+                    .isGreaterThan(script.call(US, script.createGet("key"))
+                            .getFailure()
+                            .getHintEpoch());
+        });
+    }
+
+    @Test
     void customerThatSlowerRecoveryDoesNotClaimIsListedAsLost() {
         FaultScript.run(script -> {
             List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
