@@ -29,6 +29,7 @@ failed without the fix, and so did an earlier form of `survivorsServeReadsWhileO
 
 **Cost.** Writes to such a leader end with `outcome_unknown`, where they were `unavailable`: 61 and 0 in that run, against 13 and 107.
 A customer with an uncommitted re-home cannot be read until the commit. One field in claim replies.
+Those writes could exhaust the heap, so they are [refused again](bug-stalled-leader-exhausts-heap.md).
 
 **Open.** A replica with a stalled log neither campaigns nor grants a pre-vote. If syncs keep exceeding 2 s, the groups that the lost region
 led get no leader. No fix was tried: a vote waits for those syncs, so its timeout would have to grow without a bound.

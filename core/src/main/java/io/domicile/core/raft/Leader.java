@@ -62,6 +62,7 @@ public final class Leader {
     private boolean announceCommit;
     private boolean steppedDown;
     private boolean wasStorageStalled;
+    private boolean blockedByStall;
 
     /** A quorum has entries that the state machine was too backlogged to apply. */
     private boolean commitDeferred;
@@ -151,6 +152,11 @@ public final class Leader {
     /** Returns whether a follower has received less of its paced backlog than the slowest schedule requires. */
     public boolean hasOverdueBacklog() {
         return replicators.computeMaximum(replicator -> replicator.isBacklogOverdue() ? 1 : 0) != 0;
+    }
+
+    /** Returns whether this leader keeps its group only for reads. New entries would accumulate until a stall ends. */
+    public boolean isBlockedByStall() {
+        return blockedByStall;
     }
 
     public long getUncommittedBytes() {
@@ -338,6 +344,8 @@ public final class Leader {
             listener.countEvent(RaftEvent.DISK_STALL);
         }
         wasStorageStalled = isStorageStalled;
+        blockedByStall =
+                (isStorageStalled || nowMillis - lastProgressMillis >= COMMIT_TIMEOUT_MILLIS) && needsStalledVoter();
         // Another leader could not commit without space or past a stalled disk either, and would not even serve reads.
         if (!isIdle && needsStalledVoter()) {
             commitTimer.start(nowMillis, STALLED_COMMIT_TIMEOUT_MILLIS);

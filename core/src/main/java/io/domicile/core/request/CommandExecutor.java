@@ -275,7 +275,8 @@ public final class CommandExecutor {
         if (!request.hasClientRegion()
                 || !request.needsResidence()
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())
-                || !customer.getLeader().isServing()) {
+                || !customer.getLeader().isServing()
+                || customer.getLeader().isBlockedByStall()) {
             return false;
         }
         counters.count(Counter.HOMES_FOLLOWED);

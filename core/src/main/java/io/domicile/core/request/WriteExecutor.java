@@ -351,6 +351,10 @@ final class WriteExecutor {
             }
             return refusal;
         }
+        if (customer.getLeader().isBlockedByStall() && !isReplay(customer, request)) {
+            responses.markResidence(customer.getPlacement());
+            return Failures.createUnavailable("too few replicas can sync their logs");
+        }
         if (customer.countGroupProposals() >= settings.maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
                 || health.isBacklogged()) {
@@ -368,7 +372,7 @@ final class WriteExecutor {
                 : Requests.isErase(request.toMessage()) && customer.admitsErasure();
     }
 
-    /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled. */
+    /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled or stalled. */
     private boolean isReplay(OwnedCustomer customer, RequestView request) {
         Response.Builder answer = findAnswer(customer, request);
         return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;

@@ -3,7 +3,9 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,57 @@ class SlowDiskTest {
                 assertThat(script.read(EU, "key")).isEqualTo("old");
             }
             assertThat(script.sumCounters(EU, "commit_timeouts")).isZero();
+        });
+    }
+
+    /** Each accepted write would stay in memory until the hung log syncs, even if the two followers commit it. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true"})
+    void leaderRefusesNewWritesWhileARequiredLogHangs(int hungRegion, boolean isFollowerLinkCut) {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 0);
+            SimulatedNode third = script.getNode(EU, 2);
+            Request.Builder pinning = script.createRehome(0).toBuilder();
+            pinning.getRehomeBuilder().setPinned(true);
+            script.call(EU, pinning.build());
+            if (isFollowerLinkCut) {
+                script.cutLinks((from, to) ->
+                        Set.of(from, to).equals(Set.of(script.getNode(EU, 1).machine, third.machine)));
+            } else {
+                third.holdDown(true);
+            }
+            script.runForMillis(3_000);
+            delaySyncs(script.getNode(EU, hungRegion), 90_000);
+            script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("other", "value"));
+            script.runForMillis(5_000);
+
+            Response refusal = script.call(EU, script.createPut("key", "refused"));
+            assertThat(refusal.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+            assertThat(script.countLedGroups(leader)).isPositive();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+
+            delaySyncs(script.getNode(EU, hungRegion), 0);
+            script.runForMillis(90_000);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
+    void stalledLeaderStartsNoAutomaticRehome() {
+        FaultScript.run(script -> {
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delaySyncs(script.getNode(EU, 0), 120_000);
+            script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("other", "value"));
+            script.runForMillis(5_000);
+
+            for (int count = 0; count < 30; count++) {
+                script.runForMillis(3_000);
+                assertThat(script.call(EU, script.createGet("key")).hasFailure())
+                        .as("failure of read %d", count)
+                        .isFalse();
+            }
         });
     }
 
