@@ -12,6 +12,8 @@ in `TransferQueue`, each for at most 50 ms. Models that tested two earlier versi
 - The first used only the connection's previous result, and narrowed the test to that. The first read of a connection had no limit.
 - The second charged the user's average for every read and transaction, until it ended. With two nodes paused, reads of unavailable partitions
   filled the queue. Payments to healthy ones had a median latency of 3,003 ms instead of 8 ms, and half got 429.
+  It assumed that alternating small and large reads escape the limit, and had a test for that. Two measurements showed that they do not, because the small read
+  pays instead, so that test was removed with it.
 
 **Cost.** One user runs 9 requests of 250,000 bytes, or 128 of 16 KiB, at a time on a node. Others wait, and get 429 after 3 s.
 If requests take over 50 ms, the limit becomes a rate of 40 MiB/s, which does not protect a slower link.

@@ -10,14 +10,16 @@ has a `bug-` file. [The promise check](promise-check.md) has the checks of earli
 | `f8b67416` | 470,829 | Its list was not kept | No violation |
 | `eae34b58` | 349,386 | Kills, pauses, cuts, empty, old and replaced disks; a node added and removed | No violation. The checker found 18 of 18 planted kinds. |
 | `eae34b58` | 181,407 | 14 recoveries of jurisdictions, 10 of them in pairs, under moves and erasures; 40 other faults | The key of a request that joined a move was not replayed. The checker found 80 of 80 planted violations, before two of its rules were relaxed after false reports. |
+| `6fa9b7b9` | 220,695 | 23 faults | No violation. The checker found 18 of 18 planted kinds. |
+| `6fa9b7b9` | 103,533 | 16 recoveries of two or three jurisdictions; `region replace` and `node remove --dead` twice each | A claimed customer could not be located. One key was not replayed after its records were lost; the recorder now skips such keys. |
 
-The last two cover durability, one home and one history per customer, transactions, idempotency keys, epochs, moves, receipts,
+All but the first cover durability, one home and one history per customer, transactions, idempotency keys, epochs, moves, receipts,
 and the files' contents while no move is open. **They do not cover** these promises:
 
 - Damaged, failing or full disks, power cuts, block-level rollbacks, gaps and `customer restore`.
 - Wrong or suspended clocks, and the expiry of keys.
 - Contents in traffic, logs or heaps, and in files at the moment of `done`.
-- `node remove --dead`, `region replace`, and a recovery of three jurisdictions or with several shards.
+- Drains, and a recovery during traffic, from copies of mixed ages or with several shards.
 - Latency, takeover time, overload, memory bounds and slow links.
 - Roles, certificates, audit logs, metrics, upgrades, `import`, `export` and the transfer example.
 
@@ -38,3 +40,14 @@ writes by up to 4.5 s.
 All 14 entries were followed on clusters whose nodes had been changed, with 4 region replacements and 4 recoveries. All 32 exports equalled an
 exact model. `status` reported an outage after a revocation. Not run: a certificate that has really expired, two full volumes, six rows of the
 recovery's table, and seven rows of the tables for stuck moves and drains.
+
+## Disks and upgrades
+
+| Commit | Run | Result |
+|---|---|---|
+| `6fa9b7b9`, `9b90666b` | About 165,000 writes and 1,764 erasures under 66 power cuts, 37 kills, 16 faults of full disks, and 28 old or empty stores | No violation |
+| `379b3c56` | 735 erasures while a full node released replicas, under 22 power cuts or kills | No erased contents on the raw devices |
+| `6fa9b7b9` | The upgrade from `e201a4f` through 0.2.0, with 13,393 requests, a restore, `export` and `import` | No violation |
+| `820d1aaf` | The upgrade from 0.2.0 by the changelog, with two shards, 6,849 requests and 84 moves | No violation, and no distrusted disk |
+
+No planted violation validated the checkers of the upgrades. Seen and not explained: on a hung disk with `relatime`, a shard's thread blocked in a read.

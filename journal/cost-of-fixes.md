@@ -15,6 +15,19 @@ Latencies are over the floor, for all requests; a run passes only if every regio
 
 CPU time is unchanged. The median write p99 rose by 1.1 ms. Which fix causes that was not measured; the send window between peers is a guess.
 
+A later comparison, on a host where both versions were slower, had no violation and no miss either:
+
+| Commit | Result | Server µs per operation | Write p99, ms | Read p99, ms | Read p99.9, ms | Longest write outage, s | `done` p99, s |
+|---|---|---|---|---|---|---|---|
+| `e249f43` | Failed the write p99 | 42.3 | 8.6 | 2.7 | 7.7 | 0.78 | 3.2 |
+| `6c48ac0` | Failed the write p99 | 41.7 | 9.2 | 2.8 | 9.8 | 0.76 | 3.2 |
+| `e249f43` | Failed the write p99 | 40.8 | 9.2 | 2.4 | 5.3 | 0.88 | 3.2 |
+| `6c48ac0` | Failed the write p99 and p99.9 | 41.4 | 9.2 | 2.4 | 8.5 | 0.87 | 3.3 |
+| `e249f43` | Passed | 40.6 | 7.0 | 2.0 | 5.0 | 0.76 | 3.3 |
+| `6c48ac0` | Failed the write p99 | 41.3 | 9.1 | 2.4 | 8.4 | 0.74 | 3.2 |
+
+The medians rose by 1% for CPU time, 0.6 ms for the write p99 and 3.2 ms for the read p99.9. The worst region's write p99 was 10.9 to 11.1 ms, against a limit of 10.
+
 An earlier comparison ran while the host withheld several cores, so no run passed, and it shows no difference. The outage of 7.7 s was not explained.
 
 | Commit | Steal, cores | Server µs per operation | Write p99, ms | Longest write outage, s | Misses |
