@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * label                 the stamp, the disk id and the retired disk ids
  * lock                  held by the running node
  * upgrade-confirmed     created by an operator who has not restored the stores of an earlier release
+ * upgrade-refused-HASH  see UpgradeConfirmation
  * trust-NONCE/          see TrustMarker
  * shard-N/log/          a write-ahead log, which the following shards without one share
  * shard-N/store/        a record store
@@ -54,14 +55,10 @@ public final class DataDirectory implements AutoCloseable {
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
     static final String STORE_MARKER_NAME = "present";
 
-    /** No backup of an earlier release has this file, and {@code chown} keeps its modification time. */
-    private static final String CONFIRMATION_NAME = "upgrade-confirmed";
-
     private static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
-    static final Set<String> IGNORED_NAMES =
-            Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX, CONFIRMATION_NAME);
+    private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
 
     /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
     static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -350,6 +347,8 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
     private static void requireUnchangedStores(Path directory, DiskLabel label, TrustMarker marker) throws IOException {
+        UpgradeConfirmation confirmation =
+                new UpgradeConfirmation(directory, label.stamp().shardCount());
         for (LogDirectory log : label.listLogDirectories(directory)) {
             if (!PathChecks.isPresent(log.path())) {
                 continue;
@@ -361,7 +360,7 @@ public final class DataDirectory implements AutoCloseable {
             }
             FileTime renewalTime = marker.readRenewalTime();
             FileTime logTime = StoreFileTimes.readLastWriteTime(log.path(), "");
-            FileTime confirmationTime = StoreFileTimes.readLastWriteTime(directory, CONFIRMATION_NAME);
+            FileTime confirmationTime = confirmation.readConfirmationTime();
             // A confirmation ends when the earlier release writes to the log again.
             boolean isConfirmed = confirmationTime.toMillis() != 0 && confirmationTime.compareTo(logTime) >= 0;
             for (int index = log.firstShardIndex(); index < log.firstShardIndex() + log.shardCount(); index++) {
@@ -374,10 +373,11 @@ public final class DataDirectory implements AutoCloseable {
                                                 logDisk, LogSettings.DEFAULT, index - log.firstShardIndex()));
                 if (StoreFileTimes.mayBeRestored(store, log.path(), renewalTime, confirmationTime)
                         || (needsConfirmation && !isConfirmed)) {
+                    confirmation.recordRefusal();
                     throw new DataDirectoryException("Cannot upgrade " + store
                             + ": it has changed after the last write to its log."
                             + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
-                            + " run 'touch " + directory.resolve(CONFIRMATION_NAME)
+                            + " run 'touch " + directory.resolve(UpgradeConfirmation.CONFIRMATION_NAME)
                             + "' and start again");
                 }
             }
@@ -435,12 +435,16 @@ public final class DataDirectory implements AutoCloseable {
         }
         try (Stream<Path> entries = Files.list(path)) {
             Optional<String> name = entries.map(entry -> entry.getFileName().toString())
-                    .filter(entryName -> !IGNORED_NAMES.contains(entryName))
+                    .filter(entryName -> !isIgnoredName(entryName))
                     .findFirst();
             if (name.isPresent()) {
                 throw new DataDirectoryException("Data directory " + path + " " + problem + ": it holds " + name.get());
             }
         }
+    }
+
+    static boolean isIgnoredName(String name) {
+        return IGNORED_NAMES.contains(name) || UpgradeConfirmation.usesFileName(name);
     }
 
     private static long generateDiskId() {

@@ -39,7 +39,7 @@ final class UnusedLayout {
         List<Path> paths = new ArrayList<>();
         for (Path entry : TrustMarker.listEntries(directory, "")) {
             String name = entry.getFileName().toString();
-            if (!name.equals(DataDirectory.LABEL_NAME) && !DataDirectory.IGNORED_NAMES.contains(name)) {
+            if (!name.equals(DataDirectory.LABEL_NAME) && !DataDirectory.isIgnoredName(name)) {
                 try (Stream<Path> tree = Files.walk(entry)) {
                     tree.forEach(paths::add);
                 }

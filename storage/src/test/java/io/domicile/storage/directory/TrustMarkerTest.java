@@ -297,6 +297,61 @@ class TrustMarkerTest {
         assertThat(isUntrusted()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "false, cp backup/*-* $STORE",
+        "true, cp backup/*-* $STORE",
+        "false, cp backup/* $STORE && chmod -R go-rwx data",
+        "false, cp -p backup/* $STORE",
+        "false, cp -p backup/* $STORE && chmod -R go-rwx data",
+        "true, cp -p backup/* $STORE && chmod -R go-rwx data",
+        "false, chmod -R go-rwx data && cp -p backup/* $STORE",
+        "false, mv $STORE replaced && ln -s ../../backup $STORE"
+    })
+    void restoreAfterConfirmationIsRefused(boolean hasLegacyMarker, String command) throws Exception {
+        if (hasLegacyMarker) {
+            writeLegacyMarker();
+        }
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+        runCommandOfRefusal();
+
+        runShell("STORE=data/shard-0/store && " + command);
+
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+    }
+
+    @Test
+    void confirmationBeforeFirstRefusalHidesNoRestore() throws Exception {
+        changeStoreOfTruncatedLog("touch data/upgrade-confirmed");
+
+        runShell("cp -p backup/* data/shard-0/store && chmod -R go-rwx data");
+
+        assertUpgradeIsRefused();
+        assertUpgradeIsRefused();
+    }
+
+    @Test
+    void completeCopyAfterConfirmationKeepsTrustAfterSecondConfirmation() throws Exception {
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+        runCommandOfRefusal();
+        runShell("cp -r data/shard-0/store copy && cp copy/* data/shard-0/store");
+
+        runCommandOfRefusal();
+
+        assertFullyTrusted();
+    }
+
+    @Test
+    void directoryWithOnlyFilesOfConfirmationIsEmpty() throws Exception {
+        changeStoreOfTruncatedLog("chmod -R go-rwx data");
+        runCommandOfRefusal();
+
+        runShell("rm -r data/label data/shard-* data/trust-*");
+
+        assertThat(isUntrusted()).isTrue();
+    }
+
     @Test
     void confirmationEndsWhenEarlierReleaseRunsAgain() throws Exception {
         changeStoreOfTruncatedLog("chmod -R go-rwx data");
