@@ -99,7 +99,7 @@ final class MembershipOperator {
         }
     }
 
-    private void addNode(String region, FaultStep faults) throws IOException, InterruptedException {
+    void addNode(String region, FaultStep faults) throws IOException, InterruptedException {
         LocalStatus.Node node = cluster.installNode(region);
         recordChange(Change.ADD, node.name());
         fileChecker.addNode(node);
@@ -109,7 +109,7 @@ final class MembershipOperator {
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
     }
 
-    private void drainNode(LocalStatus.Node node, FaultStep faults) throws IOException, InterruptedException {
+    void drainNode(LocalStatus.Node node, FaultStep faults) throws IOException, InterruptedException {
         recordChange(Change.DRAIN, node.name());
         commands.runUntilSuccess("node", "drain", node.name(), "--region", node.region());
         faults.run();
@@ -169,7 +169,7 @@ final class MembershipOperator {
     }
 
     /** No change is lost, so every check of the history stays exact. */
-    private void recoverRegions(LocalStatus.Node survivor, boolean copiesSurvivor, FaultStep faults)
+    void recoverRegions(LocalStatus.Node survivor, boolean copiesSurvivor, FaultStep faults)
             throws IOException, InterruptedException {
         supervisor.replaceCorruptedDisk();
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
@@ -193,6 +193,10 @@ final class MembershipOperator {
         }
         faults.run();
         supervisor.waitForRecovery(FaultTest.RECOVERY_TIMEOUT);
+        // The runbook's last step. No disk was installed after the copies, so the placeholders stand for none.
+        for (JsonNode disk : result.required("disks_to_retire")) {
+            retireDisk(disk, survivor.region());
+        }
     }
 
     private List<LocalStatus.Node> listRegionNodes(String region) {
@@ -207,11 +211,17 @@ final class MembershipOperator {
                 commands.runUntilSuccess("disk", "list", "--region", region).required("disks")) {
             if (disk.required("node").asText().equals(node.name())
                     && !disk.required("state").asText().equals("retired")) {
-                String diskId = disk.required("disk_id").asText();
-                commands.runUntilSuccess("disk", "retire", node.name(), diskId, "--region", region);
-                log.incrementCounter("disks_retired");
+                retireDisk(disk, region);
             }
         }
+    }
+
+    private void retireDisk(JsonNode disk, String region) throws IOException, InterruptedException {
+        String nodeName = disk.required("node").asText();
+        String diskId = disk.required("disk_id").asText();
+        commands.runUntilSuccess("disk", "retire", nodeName, diskId, "--region", region);
+        log.incrementCounter("disks_retired");
+        log.printEvent(nodeName + ": retired disk " + diskId);
     }
 
     private int countReplicas(LocalStatus.Node node) {
