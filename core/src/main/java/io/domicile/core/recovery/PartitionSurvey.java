@@ -138,6 +138,16 @@ final class PartitionSurvey {
                                                 > listed.getLast().id()));
     }
 
+    /** A restored or lagging replica can still have a plan that the newest logs have finished. */
+    boolean hasUnfinishedPlan() {
+        return copies.stream()
+                .map(copy -> copy.report.status().getRecovery())
+                .filter(status -> status.getPlansList().stream().anyMatch(plan -> plan.getPartition() == partition))
+                .anyMatch(status -> streamNewestMemberships()
+                        .anyMatch(membership -> membership.getReconciling()
+                                || membership.getVersion() < MapRanges.getFirstVersion(status.getIncarnation())));
+    }
+
     /** Returns the time up to which the newest replica has the writes, or 0. */
     long getNewestWriteMillis() {
         return copies.stream()

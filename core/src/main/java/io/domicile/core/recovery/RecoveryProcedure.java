@@ -163,7 +163,7 @@ public final class RecoveryProcedure {
                 reports.stream().map(report -> report.status().getRecovery()).toList();
         if (incarnation == 0) {
             requireRecoverable(topology, reports);
-            continuesRecovery |= statuses.stream().anyMatch(status -> status.getPlansCount() > 0);
+            continuesRecovery |= surveys.stream().anyMatch(PartitionSurvey::hasUnfinishedPlan);
             statuses.forEach(status -> unsurveyedJurisdictions.removeAll(status.getSurveyedList()));
             if (!unsurveyedJurisdictions.isEmpty() || hasMixedGroup(reports)) {
                 return ForcedRebuild.getDefaultInstance();

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Both ends of a move are recovered from copies before it, and a later recovery uses a copy that has the move. */
 class ForgottenMoveRecoveryTest {
     /** The disks of one jurisdiction. */
-    private record Backup(int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {}
+    record Backup(int jurisdiction, List<SimulatedDisk.Snapshot> snapshots) {}
 
     @Test
     void sourceListsCustomerAsLostIfDestinationHasForgottenIt() {
@@ -155,19 +155,19 @@ class ForgottenMoveRecoveryTest {
         });
     }
 
-    private static void moveCustomer(FaultScript script, int source, int destination) {
+    static void moveCustomer(FaultScript script, int source, int destination) {
         script.waitForMove(script.startMove(source, destination), MoveState.MOVE_STATE_DONE);
     }
 
     /** Returns the backups by jurisdiction index. */
-    private static List<Backup> takeBackups(FaultScript script) {
+    static List<Backup> takeBackups(FaultScript script) {
         return IntStream.of(EU, US, BR)
                 .mapToObj(jurisdiction -> new Backup(jurisdiction, takeSnapshots(script, jurisdiction)))
                 .toList();
     }
 
     /** Returns backups in which the move is committed and unfinished, and then lets it finish. */
-    private static List<Backup> takeBackupsDuringMove(FaultScript script, int source, int destination) {
+    static List<Backup> takeBackupsDuringMove(FaultScript script, int source, int destination) {
         script.getNode(source, 2).holdDown(true);
         int attempt = script.startMove(source, destination);
         script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
@@ -177,7 +177,7 @@ class ForgottenMoveRecoveryTest {
         return backups;
     }
 
-    private static void recoverBackups(FaultScript script, Backup... backups) {
+    static void recoverBackups(FaultScript script, Backup... backups) {
         List<Runnable> lossEnds = Arrays.stream(backups)
                 .map(backup -> restoreSnapshots(script, backup.jurisdiction(), backup.snapshots(), true))
                 .toList();
@@ -195,7 +195,7 @@ class ForgottenMoveRecoveryTest {
         checkErasureFinishes(script, home);
     }
 
-    private static void checkErasureFinishes(FaultScript script, int home) {
+    static void checkErasureFinishes(FaultScript script, int home) {
         script.waitForMoveReport(home, startErasure(script, home), MoveState.MOVE_STATE_DONE);
     }
 }

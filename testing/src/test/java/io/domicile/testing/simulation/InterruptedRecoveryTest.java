@@ -51,4 +51,38 @@ class InterruptedRecoveryTest {
                     .containsOnly(new MoveId(script.customer.digest(), 1).toString());
         });
     }
+
+    @Test
+    void laterRecoveryFromCopiesWithPlansOmitsEarlierLoss() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> olderSnapshots = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            Runnable endLoss = restoreSnapshots(script, US, olderSnapshots, true);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+            operator.start();
+            script.waitUntil(() -> operator.listReports().stream()
+                            .allMatch(report -> report.status().getRecovery().getPlansCount() > 0)
+                    && operator.listReports().size() >= Topology.REGION_COUNT);
+            List<SimulatedDisk.Snapshot> newerSnapshots = takeSnapshots(script, US);
+            script.recoverJurisdiction(US, endLoss);
+            assertThat(operator.lostCustomers).hasSize(1);
+            // Every recovery lists a customer who is still lost.
+            ForgottenMoveRecoveryTest.checkErasureFinishes(script, US);
+
+            List<SimulatedNode> restoredNodes = List.of(script.getNode(US, 1), script.getNode(US, 2));
+            for (SimulatedNode node : restoredNodes) {
+                node.holdDown(true);
+                node.getDevice().disk.restoreSnapshot(newerSnapshots.get(node.machine.region));
+                node.markUntrusted();
+            }
+            Runnable endLaterLoss = script.cluster.monitor.acceptDataLoss(US);
+            restoredNodes.forEach(SimulatedNode::release);
+            script.recoverJurisdiction(US, endLaterLoss);
+
+            assertThat(operator.listReports())
+                    .allMatch(report -> report.status().getRecovery().getIncarnation() == 2)
+                    .flatMap(report -> report.status().getRecovery().getLostCustomersList())
+                    .isEmpty();
+        });
+    }
 }
