@@ -104,8 +104,10 @@ final class RegionRecovery {
                     + " was lost at its destination too, and its customer lives here again. Move it again."));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
-            unrepeatedErasures.forEach(digest -> lines.add("Not erased: customer " + digest
-                    + " is in the restored data of another jurisdiction. Erase it again."));
+            unrepeatedErasures.forEach(
+                    digest -> lines.add(
+                            "Not erased: customer " + digest
+                                    + " is in the restored data of another jurisdiction. Erase it again, unless its id was created again."));
             lostCustomers.forEach(customer ->
                     lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
             customersWithGaps.forEach(digest -> lines.add("Gap: customer " + digest
@@ -368,8 +370,11 @@ final class RegionRecovery {
                         + " with the other jurisdictions, so the command waits until each of them answers. A customer"
                         + " who arrived in that time is reported as lost."
                         + " A move that its destination has lost too is undone, and is reported if --receipts has it."
+                        + " The records of a customer whom another jurisdiction serves are erased here, even if an earlier"
+                        + " recovery had lost that customer and its id was created again."
                         + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from"
-                        + " --receipts and --audit-logs. Any other customer who was erased in that time can reappear.")
+                        + " --receipts and --audit-logs, even if an earlier recovery had lost one and its id was created again."
+                        + " Any other customer who was erased in that time can reappear.")
                 .formatted(
                         jurisdiction,
                         nodeNames.isEmpty() ? "two regions" : String.join(", ", nodeNames),

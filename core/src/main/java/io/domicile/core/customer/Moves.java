@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Moves {
+    /** The attempt of a hint that only keeps an id in use. Every other location outranks it, including the creation's. */
+    public static final int RESERVATION_ATTEMPT = -1;
+
     private Moves() {}
 
     public static boolean isFinished(Move move) {

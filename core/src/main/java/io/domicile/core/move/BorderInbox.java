@@ -128,7 +128,7 @@ public final class BorderInbox {
             case INCARNATION_NOTICE, INVENTORY_QUERY, INVENTORY_REPLY -> recovery.accept(message);
             case CHUNK_REPLY, DECISION_REPLY, ERASURE_NOTICE_REPLY, RETIREMENT_REPLY ->
                 driver.receiveBorderReply(message);
-            case OWNERSHIP_CLAIM -> {
+            case OWNERSHIP_CLAIM, ID_RESERVATION -> {
                 // The owning group is either reconciling or serving.
                 recovery.accept(message);
                 router.dispatch(new BorderTask(relayed, null));
@@ -282,6 +282,7 @@ public final class BorderInbox {
                 case DECISION -> destination.receiveDecision(customer, message);
                 case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);
                 case OWNERSHIP_CLAIM -> destination.receiveOwnershipClaim(customer, message);
+                case ID_RESERVATION -> destination.receiveIdReservation(customer, message);
                 case RETIREMENT_QUERY -> destination.receiveRetirementQuery(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }

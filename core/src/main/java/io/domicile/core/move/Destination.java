@@ -78,6 +78,16 @@ final class Destination {
         }
     }
 
+    void receiveIdReservation(OwnedCustomer customer, BorderMessage message) {
+        if (customer.getAppliedHeader().getSequence() == 0 && customer.admitsErasure()) {
+            String sender = border.getJurisdiction(message.getOriginNodeId());
+            customer.propose(
+                    IdReservations.reserveId(
+                            customer.createChange(), customer.getPlacement(), message.getIdReservation(), sender),
+                    Completion.IGNORE);
+        }
+    }
+
     void receiveRetirementQuery(OwnedCustomer customer, BorderMessage message) {
         if (!lostHolders.hasLostHolders(customer.getPartition(), customer.getGroup())) {
             border.sendReply(

@@ -104,6 +104,14 @@ final class CustomerResolver {
         localLocation = localLocation == null ? null : arrival.replaceLocation(localLocation);
     }
 
+    /** Drops the restored erasure, if the header has one. */
+    void dropErasure() {
+        if (placement.getErased()) {
+            moves.remove(placement.getAttempt());
+            placement.clearErased().clearNeedsWitness();
+        }
+    }
+
     /** Returns whether this jurisdiction must store anything about a customer of whom it has no header. */
     boolean needsHeader() {
         // The issuer needs a tombstone, or the id could be created again.
@@ -136,8 +144,7 @@ final class CustomerResolver {
                 || records.stream()
                         .flatMapToInt(this::streamStagedAttempts)
                         .anyMatch(attempt -> attempt >= erasure.getAttempt())) {
-            moves.remove(erasure.getAttempt());
-            placement.clearErased().clearNeedsWitness();
+            dropErasure();
             return hasLeft || wasErased || preparedCopy == null
                     ? resolvePlacement(!hasLeft)
                     : commitLastCopy(preparedCopy);

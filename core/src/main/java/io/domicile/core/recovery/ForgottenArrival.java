@@ -51,6 +51,7 @@ record ForgottenArrival(Location location, String replacementHome) {
     static boolean isUnknown(Location location, List<ForeignRecord> records) {
         return records.stream()
                 .noneMatch(record -> record.jurisdiction().equals(location.jurisdiction())
+                        && !record.location().isReservation()
                         && Math.max(
                                         record.location().attempt(),
                                         record.summary().getGeneration())

@@ -38,6 +38,7 @@ final class InventoryPage {
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
+    private final Map<Digest, Set<String>> jurisdictionsWithoutHeader = new TreeMap<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
     private final Set<String> lostDiskJurisdictions = new TreeSet<>();
 
@@ -101,6 +102,11 @@ final class InventoryPage {
     /** Returns the other jurisdictions that report their own erasure of {@code digest}. */
     Set<String> getErasingJurisdictions(Digest digest) {
         return erasingJurisdictions.getOrDefault(digest, Set.of());
+    }
+
+    /** Returns the other jurisdictions that have no header for {@code digest}, if the query has named it. */
+    Set<String> getJurisdictionsWithoutHeader(Digest digest) {
+        return jurisdictionsWithoutHeader.getOrDefault(digest, Set.of());
     }
 
     Set<String> getReconcilingJurisdictions() {
@@ -194,6 +200,11 @@ final class InventoryPage {
                         .computeIfAbsent(digest, _ -> new TreeSet<>())
                         .add(jurisdiction);
             }
+        }
+        for (Digest digest : InventoryResponder.decodeDigests(reply.getUnknownDigestsList())) {
+            jurisdictionsWithoutHeader
+                    .computeIfAbsent(digest, _ -> new TreeSet<>())
+                    .add(jurisdiction);
         }
         if (reply.getReconciling()) {
             reconcilingJurisdictions.add(jurisdiction);

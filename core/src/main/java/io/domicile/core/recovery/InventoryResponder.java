@@ -14,15 +14,14 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
-import io.domicile.protocol.wire.InventoryQuery;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -155,7 +154,8 @@ final class InventoryResponder {
                 customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));
         last = page.size() == getPageSize(settings) ? page.getLast().digest() : last;
         long remainingBytes = settings.chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
-        Set<Digest> movedDigests = decodeMovedDigests(query.message().getInventoryQuery());
+        Set<Digest> movedDigests =
+                decodeDigests(query.message().getInventoryQuery().getMovedDigestsList());
         for (RecordStore.IndexEntry entry : page) {
             CustomerHeader header = customers.getHeader(entry.digest());
             Location location =
@@ -165,6 +165,7 @@ final class InventoryResponder {
                     && movedDigests.contains(entry.digest());
             if (location != null && (isAlwaysListed(header) || hasForgottenMove)) {
                 CustomerSummary summary = summarize(entry.digest(), header, location, requester)
+                        .setLocationNodeId(border.findReplica(location.jurisdiction(), entry.digest()))
                         .setReconciling(query.partition().isReconciling())
                         .build();
                 reply.addCustomers(summary);
@@ -190,13 +191,21 @@ final class InventoryResponder {
                 break;
             }
         }
+        for (Digest digest : movedDigests) {
+            if (digest.compareTo(Border.getDigest(query.message())) >= 0
+                    && digest.compareTo(last) <= 0
+                    && digest.getInitialHome() == query.group().getHome()
+                    && customers.getHeader(digest).getSequence() == 0) {
+                reply.addUnknownDigests(digest.high()).addUnknownDigests(digest.low());
+            }
+        }
         return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());
     }
 
-    private static Set<Digest> decodeMovedDigests(InventoryQuery query) {
-        Set<Digest> digests = new HashSet<>();
-        for (int index = 1; index < query.getMovedDigestsCount(); index += 2) {
-            digests.add(new Digest(query.getMovedDigests(index - 1), query.getMovedDigests(index)));
+    static Set<Digest> decodeDigests(List<Long> halves) {
+        Set<Digest> digests = new LinkedHashSet<>();
+        for (int index = 1; index < halves.size(); index += 2) {
+            digests.add(new Digest(halves.get(index - 1), halves.get(index)));
         }
         return digests;
     }
@@ -215,7 +224,7 @@ final class InventoryResponder {
                                 || !move.getDestinationJurisdiction().isEmpty());
     }
 
-    private CustomerSummary.Builder summarize(
+    static CustomerSummary.Builder summarize(
             Digest digest, CustomerHeader header, Location location, String requester) {
         Placement placement = header.getPlacement();
         CustomerSummary.Builder summary = CustomerSummary.newBuilder()
@@ -230,8 +239,7 @@ final class InventoryResponder {
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLost(placement.getLost())
-                .setLocationAttempt(location.attempt())
-                .setLocationNodeId(border.findReplica(location.jurisdiction(), digest));
+                .setLocationAttempt(location.attempt());
         placement.getMoveSourcesList().stream()
                 .filter(source -> !source.getJurisdiction().equals(requester))
                 .forEach(source -> summary.addOtherSourceAttempts(source.getAttempt()));

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Residence;
@@ -36,7 +37,11 @@ record LastCopy(CustomerHeader header, int newestAttempt, List<ForeignRecord> re
 
     /** Returns whether {@code jurisdiction} is the newest home, and reports no complete copy that is as new as this one. */
     boolean isHomeWithoutRecords(String jurisdiction) {
-        return records.stream().anyMatch(record -> record.location().equals(new Location(newestAttempt, jurisdiction)))
+        // An inventory can omit the header here, and a reservation is then the newest location that the others see.
+        boolean hasOnlyReservations =
+                records.stream().allMatch(record -> record.location().isReservation());
+        Location home = new Location(hasOnlyReservations ? Moves.RESERVATION_ATTEMPT : newestAttempt, jurisdiction);
+        return records.stream().anyMatch(record -> record.location().equals(home))
                 && records.stream()
                         .noneMatch(record -> record.jurisdiction().equals(jurisdiction)
                                 && record.hasCompleteCopy()

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * epochs, they also order aborted and prepared moves.
  */
 record Location(int attempt, String jurisdiction) {
+    /** A reservation proves only that {@code jurisdiction} has known the customer. */
+    boolean isReservation() {
+        return attempt == Moves.RESERVATION_ATTEMPT;
+    }
+
     /** Returns what a header of {@code owner} proves, or null if that jurisdiction knows nothing of the customer. */
     static @Nullable Location deduce(CustomerHeader header, String owner) {
         Placement placement = header.getPlacement();

@@ -4,6 +4,7 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
+import io.domicile.core.move.IdReservations;
 import io.domicile.core.move.OwnershipClaims;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
@@ -26,13 +27,16 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.IdReservation;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.OwnershipClaim;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -116,6 +120,9 @@ final class Reconciliation {
     /** The jurisdictions that had not reconciled all of {@link #claimableLosses} at their last answer. */
     private List<String> possibleClaimants = List.of();
 
+    /** The jurisdictions that had yet to reserve an id of the last complete page. */
+    private final Set<String> awaitedIssuers = new TreeSet<>();
+
     Reconciliation(
             LocalShard localShard,
             ShardSettings settings,
@@ -165,6 +172,9 @@ final class Reconciliation {
     }
 
     List<String> listAwaitedJurisdictions() {
+        if (!awaitedIssuers.isEmpty()) {
+            return List.copyOf(awaitedIssuers);
+        }
         return page == null || !possibleClaimants.isEmpty() ? possibleClaimants : page.listAwaitedJurisdictions();
     }
 
@@ -174,8 +184,8 @@ final class Reconciliation {
         }
     }
 
-    /** Grants a claim for a customer before {@link #cursor}, so that two recoveries never wait for each other to serve. */
-    void receiveOwnershipClaim(String claimant, BorderMessage message) {
+    /** Handles {@code message} for a customer before {@link #cursor}, so that two recoveries never wait for each other to serve. */
+    void receiveClaimOrReservation(String sender, BorderMessage message) {
         Digest digest = Border.getDigest(message);
         if (localShard.getTopology().getPartition(digest) != partition.getIndex()
                 || (cursor != null && digest.compareTo(cursor) >= 0)
@@ -186,11 +196,16 @@ final class Reconciliation {
         }
         CustomerHeader header = customers.getHeader(digest);
         Placement placement = header.getPlacement();
-        if (OwnershipClaims.isGrantable(placement, message.getAttempt()) && placement.getHome() == group.getHome()) {
-            Change.Builder change = createChange(digest, header);
-            advanceSequence(change);
-            proposeChange(
-                    OwnershipClaims.grantClaim(change, placement, claimant).build());
+        if (placement.getHome() != group.getHome() || partition.getAppliedIndex(group) < group.getLastIndex()) {
+            return;
+        }
+        Change.Builder change = createChange(digest, header);
+        advanceSequence(change);
+        if (message.hasOwnershipClaim() && OwnershipClaims.isGrantable(placement, message.getAttempt())) {
+            proposeChange(OwnershipClaims.grantClaim(change, placement, sender).build());
+        } else if (message.hasIdReservation() && header.getSequence() == 0) {
+            proposeChange(IdReservations.reserveId(change, placement, message.getIdReservation(), sender)
+                    .build());
         }
     }
 
@@ -271,6 +286,7 @@ final class Reconciliation {
         }
         InventoryPage complete = page;
         page = null;
+        awaitedIssuers.clear();
         // A move that began between the answers of its two ends looks unclaimed, but never in two rounds.
         Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
         boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
@@ -303,7 +319,8 @@ final class Reconciliation {
                                 .contains(forgotten.location().jurisdiction());
                 records = forgotten.replaceLocations(records);
             }
-            boolean awaitsHome = isUndetermined || tryClaimOwnership(digest, records, complete);
+            boolean awaitsHome =
+                    tryReserveId(digest, complete) || isUndetermined || tryClaimOwnership(digest, records, complete);
             if (firstDeferred == null
                     && (awaitsHome || !tryReconcileCustomer(digest, records, forgotten, erasures, complete))) {
                 firstDeferred = digest;
@@ -361,6 +378,69 @@ final class Reconciliation {
     }
 
     /**
+     * Returns whether the customer must wait, because a recovered jurisdiction could create its id again. A later page shows
+     * either the reservation or that new customer.
+     */
+    private boolean tryReserveId(Digest digest, InventoryPage complete) {
+        List<String> possibleIssuers = complete.getJurisdictionsWithoutHeader(digest).stream()
+                .filter(name -> streamRecoveredJurisdictions().anyMatch(name::equals))
+                .toList();
+        if (possibleIssuers.isEmpty()) {
+            return false;
+        }
+        CustomerHeader header = customers.getHeader(digest);
+        List<ForeignRecord> records = complete.getRecords(digest);
+        // Two jurisdictions without a header would wait for each other.
+        if (header.getSequence() == 0
+                || header.getPlacement().getHome() != group.getHome()
+                || provesLocalCreation(digest, header)
+                || records.stream().anyMatch(ForeignRecord::provesCreation)) {
+            return false;
+        }
+        IdReservation.Builder reservation = IdReservation.newBuilder().setNeedsHint(hasLocation(header, records));
+        awaitedIssuers.addAll(possibleIssuers);
+        possibleIssuers.stream()
+                .filter(name -> complete.hasReconciledGroup(name, digest))
+                .forEach(name -> border.sendToReplicas(
+                        name, digest, BorderMessage.newBuilder().setIdReservation(reservation)));
+        return true;
+    }
+
+    /** The erasure of a lost customer can have arrival attempt 0 in any jurisdiction, so it is no proof. */
+    private boolean provesLocalCreation(Digest digest, CustomerHeader header) {
+        String jurisdiction = localShard.getJurisdiction().name();
+        Location location = Location.deduce(header, jurisdiction);
+        if (location == null || header.getPlacement().getErased()) {
+            return false;
+        }
+        CustomerSummary.Builder summary = InventoryResponder.summarize(digest, header, location, jurisdiction);
+        return new ForeignRecord(jurisdiction, location, summary.build()).provesCreation();
+    }
+
+    private boolean hasLocation(CustomerHeader header, List<ForeignRecord> records) {
+        return Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
+    }
+
+    /**
+     * Returns whether a restored header shows an erasure that all jurisdictions had forgotten, and one of them serves the id
+     * again. That can be a new customer, whom a later recovery must not erase.
+     */
+    private static boolean hasSupersededErasure(Digest digest, CustomerHeader header, InventoryPage complete) {
+        Placement placement = header.getPlacement();
+        Set<String> erasingJurisdictions = complete.getErasingJurisdictions(digest);
+        return (placement.getErased()
+                        || placement.getErasingJurisdictionsCount() > 0
+                        || !erasingJurisdictions.isEmpty())
+                && complete.getRecords(digest).stream()
+                        .max(Comparator.comparingInt(record -> record.location().attempt()))
+                        .filter(newest -> newest.isServingHome()
+                                && newest.isResident()
+                                && newest.location().attempt() > placement.getAttempt()
+                                && !erasingJurisdictions.contains(newest.jurisdiction()))
+                        .isPresent();
+    }
+
+    /**
      * Returns whether the customer must wait, because the records here may be its last copy. Its newest home has either
      * lost it and gets a claim, or has yet to find that out.
      */
@@ -408,7 +488,7 @@ final class Reconciliation {
         foreignMovedDigests.headSet(first).clear();
         Stream<Digest> localMovedDigests = listed.stream()
                 .map(RecordStore.IndexEntry::digest)
-                .filter(digest -> hasForeignRecovery && InventoryResponder.isAlwaysListed(customers.getHeader(digest)))
+                .filter(digest -> hasForeignRecovery && needsQuery(customers.getHeader(digest)))
                 .limit(maxMovedCount);
         List<Digest> movedDigests = Stream.concat(localMovedDigests, foreignMovedDigests.headSet(last, true).stream())
                 .distinct()
@@ -417,6 +497,11 @@ final class Reconciliation {
                 .toList();
         last = movedDigests.size() == maxMovedCount ? movedDigests.getLast() : last;
         return new InventoryPage(localShard, clock, random, border, first, last, movedDigests);
+    }
+
+    private static boolean needsQuery(CustomerHeader header) {
+        return InventoryResponder.isAlwaysListed(header)
+                || header.getPlacement().getErasingJurisdictionsCount() > 0;
     }
 
     private static Digest findPageEnd(Set<Digest> sortedDigests, int pageSize, Digest last) {
@@ -479,7 +564,6 @@ final class Reconciliation {
         if (forgotten != null) {
             resolver.replaceLocalLocation(forgotten);
         }
-        boolean isKnown = Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
         // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
         Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());
         erasingJurisdictions.addAll(complete.getErasingJurisdictions(digest));
@@ -487,7 +571,12 @@ final class Reconciliation {
                 && (erasures.foreign().contains(digest) || witnessed.foreign().contains(digest))) {
             erasingJurisdictions.add(UNKNOWN_JURISDICTION);
         }
-        boolean wasErasedAbroad = isKnown && !erasingJurisdictions.isEmpty();
+        boolean isErasureSuperseded = hasSupersededErasure(digest, header, complete);
+        if (isErasureSuperseded) {
+            resolver.dropErasure();
+            erasingJurisdictions.clear();
+        }
+        boolean wasErasedAbroad = hasLocation(header, records) && !erasingJurisdictions.isEmpty();
         CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
         boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
                 || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));
@@ -501,8 +590,12 @@ final class Reconciliation {
             return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
-        if (wasErased && !hint.isEmpty()) {
-            LOG.warn("{}: erased customer {} is in the restored data of {}; erase it again", localShard, digest, hint);
+        if ((wasErased || isErasureSuperseded) && !hint.isEmpty()) {
+            LOG.warn(
+                    "{}: erased customer {} is in the restored data of {}; erase it again, unless its id was created again",
+                    localShard,
+                    digest,
+                    hint);
             unrepeatedErasureListener.accept(digest);
         }
         if (header.getSequence() == 0 && !resolver.needsHeader()) {

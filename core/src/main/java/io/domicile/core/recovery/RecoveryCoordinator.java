@@ -217,8 +217,8 @@ public final class RecoveryCoordinator {
             responder.receiveQuery(message);
         } else if (message.hasInventoryReply()) {
             reconciliations.values().forEach(each -> each.receiveReply(jurisdiction, message.getInventoryReply()));
-        } else if (message.hasOwnershipClaim()) {
-            reconciliations.values().forEach(each -> each.receiveOwnershipClaim(jurisdiction, message));
+        } else if (message.hasOwnershipClaim() || message.hasIdReservation()) {
+            reconciliations.values().forEach(each -> each.receiveClaimOrReservation(jurisdiction, message));
         } else if (message.getIncarnationNotice().getRequestsReply()) {
             border.sendReply(message, BorderMessage.newBuilder().setIncarnationNotice(describeMap(jurisdiction)));
         } else {

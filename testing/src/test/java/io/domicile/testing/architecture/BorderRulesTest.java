@@ -34,7 +34,8 @@ class BorderRulesTest {
                         "inventory_reply.customers: repeated MESSAGE",
                         "inventory_reply.customers.moves: repeated MESSAGE",
                         "inventory_reply.customers.other_source_attempts: repeated UINT32",
-                        "inventory_reply.erasures: repeated MESSAGE");
+                        "inventory_reply.erasures: repeated MESSAGE",
+                        "inventory_reply.unknown_digests: repeated FIXED64");
     }
 
     @Test
