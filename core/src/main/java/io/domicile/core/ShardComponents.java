@@ -151,7 +151,7 @@ final class ShardComponents {
                 callbacks,
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
-        bootstrap = new Bootstrap(localShard, session, partitions, this::isConfirmedAsNew, this::hasOtherLineage);
+        bootstrap = new Bootstrap(localShard, session, partitions, this::isConfirmedAsNew);
         departures = new Departures(localShard, clock, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
@@ -349,9 +349,5 @@ final class ShardComponents {
     private boolean isConfirmedAsNew() {
         return witnesses.isConfirmedAsNew()
                 && !(partitions.getGroups().stream().allMatch(RaftGroup::isEmpty) && recovery.hasData());
-    }
-
-    private boolean hasOtherLineage() {
-        return witnesses.knowsOtherLineage();
     }
 }

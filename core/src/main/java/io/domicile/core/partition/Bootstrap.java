@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * store the confirmation, and each takes its first state only after another replica of each of its partitions has stored it.
  *
  * <p>A witness's record from before release 0.3.0 does not say whether the disk had state. A partition needs all three nodes to
- * form, so such records prevent the confirmation only if each of the three has one.
+ * form, so such records prevent the confirmation only if each of the three has one. Each disk stores that answer.
  */
 public final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -40,7 +40,6 @@ public final class Bootstrap {
     private final Session session;
     private final Partitions partitions;
     private final BooleanSupplier isConfirmedAsNew;
-    private final BooleanSupplier hasOtherLineage;
 
     /** By partition index, the last reply that reported an empty replica. */
     private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
@@ -59,15 +58,8 @@ public final class Bootstrap {
      * Creates the bootstrap.
      *
      * @param isConfirmedAsNew whether all witnesses have answered, and none knows that this node has lost state
-     * @param hasOtherLineage whether a witness remembers another disk or lineage of this node
      */
-    public Bootstrap(
-            LocalShard localShard,
-            Session session,
-            Partitions partitions,
-            BooleanSupplier isConfirmedAsNew,
-            BooleanSupplier hasOtherLineage) {
-        this.hasOtherLineage = hasOtherLineage;
+    public Bootstrap(LocalShard localShard, Session session, Partitions partitions, BooleanSupplier isConfirmedAsNew) {
         this.isConfirmedAsNew = isConfirmedAsNew;
         this.localShard = localShard;
         this.session = session;
@@ -116,7 +108,7 @@ public final class Bootstrap {
                 .setQueryId(query.getQueryId())
                 .setEmpty(partition.getGroups().stream().allMatch(RaftGroup::isEmpty))
                 .setConfirmedAsNew(isConfirmedAsNew.getAsBoolean())
-                .setHasOtherLineage(hasOtherLineage.getAsBoolean())
+                .setHasOtherLineage(session.getLineage().getHasOtherLineage())
                 .setBootstrapConfirmed(isBootstrapConfirmed())
                 .setNewCluster(isFormattedForNewCluster())
                 .addAllFirstHolders(listFirstHolders(partition));
@@ -164,7 +156,7 @@ public final class Bootstrap {
 
     /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */
     private boolean checkWitnesses(BootstrapReply firstReply, BootstrapReply secondReply) {
-        boolean mayHaveFormed = hasOtherLineage.getAsBoolean()
+        boolean mayHaveFormed = session.getLineage().getHasOtherLineage()
                 && firstReply.getHasOtherLineage()
                 && secondReply.getHasOtherLineage()
                 && !isBootstrapConfirmed();

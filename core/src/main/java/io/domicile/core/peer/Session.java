@@ -58,6 +58,7 @@ public final class Session {
                     .setParentId(lineage.getId())
                     .setRecoveryCount(lineage.getRecoveryCount() + 1)
                     .addAllEndedLineageIds(lineage.getEndedLineageIdsList())
+                    .setHasOtherLineage(lineage.getHasOtherLineage())
                     .build();
             persistLineage();
         }
@@ -97,6 +98,14 @@ public final class Session {
     public void recordBootstrapConfirmation() {
         if (!lineage.getBootstrapConfirmed()) {
             lineage = lineage.toBuilder().setBootstrapConfirmed(true).build();
+            persistLineage();
+        }
+    }
+
+    /** Stores that a witness knows another disk or lineage of this node, because the witness can lose its own disk. */
+    void recordOtherLineage() {
+        if (!lineage.getHasOtherLineage()) {
+            lineage = lineage.toBuilder().setHasOtherLineage(true).build();
             persistLineage();
         }
     }

@@ -46,7 +46,6 @@ public final class Witnesses {
 
     private List<Integer> presentWitnessIds = List.of();
     private boolean knowsLostState;
-    private boolean knowsOtherLineage;
     private long reportedSession;
     private long nextRoundMillis;
 
@@ -98,11 +97,6 @@ public final class Witnesses {
         return session.isConfirmedByWitnesses() && !knowsLostState;
     }
 
-    /** Returns whether a witness remembers another disk or lineage of this node, with or without state. */
-    public boolean knowsOtherLineage() {
-        return knowsOtherLineage;
-    }
-
     /** Follows a change of the topology. */
     public void updateWitnesses() {
         List<List<Integer>> sequences =
@@ -149,7 +143,9 @@ public final class Witnesses {
                 .takeWhile(_ -> witnessedDiskIds.size() < MAX_WITNESSED_DISK_COUNT)
                 .forEach(witnessedDiskIds::add);
         knowsLostState |= reply.getKnowsOtherState();
-        knowsOtherLineage |= reply.getKnowsOtherLineage();
+        if (reply.getKnowsOtherLineage()) {
+            session.recordOtherLineage();
+        }
         if (reply.getStale() || hasStateBefore(reply.getIncarnation())) {
             onOldDisk.run();
         } else if (session.isSettled() || knowsAllWitnesses(nodeId, reply)) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -335,6 +336,70 @@ class BootstrapTest {
 
                     assertThat(script.cluster.listNodes(EU)).allMatch(node -> countFoundedGroups(script, node) == 0);
                 });
+    }
+
+    /** Both witnesses of the first node lose their disks after the refusal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusalAfterUpgradeSurvivesLossOfWitnesses(boolean restartsUntrusted) {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+                    bootstrapAfterLegacyReports(script, Topology.REGION_COUNT);
+                    nodes.forEach(node -> node.holdDown(true));
+                    restartOnEmptyDisk(script.getNode(US, 0));
+                    restartOnEmptyDisk(script.getNode(BR, 1));
+                    if (restartsUntrusted) {
+                        nodes.getFirst().markUntrusted();
+                    }
+
+                    nodes.forEach(SimulatedNode::release);
+                    script.runForMillis(10_000);
+
+                    assertThat(nodes).allMatch(node -> node.isRunning() && countFoundedGroups(script, node) == 0);
+                });
+    }
+
+    @Test
+    void jurisdictionThatNeverFormedBeforeUpgradeFormsAfterLossOfWitnesses() {
+        FaultScript.runFromFirstStart(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
+                    restartOnEmptyDisk(script.getNode(US, 2));
+                    restartOnEmptyDisk(script.getNode(BR, 0));
+
+                    bootstrapAfterLegacyReports(script, 2);
+
+                    assertFormed(script, EU);
+                });
+    }
+
+    /** Both witnesses of the first node have lost their disks before its bootstrap, but a customer has moved abroad. */
+    @Test
+    @ExpectedToFail(
+            value = "The witnesses' records equal those of a jurisdiction that never formed",
+            withExceptions = KnownBugException.class)
+    void jurisdictionThatLosesTwoWitnessesAtUpgradeCreatesNoPartition() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.cluster.monitor.acceptDataLoss(EU);
+            nodes.forEach(node -> node.holdDown(true));
+            for (int jurisdiction : List.of(US, BR)) {
+                // Removes the records of the current format.
+                for (SimulatedNode witness : script.cluster.listNodes(jurisdiction)) {
+                    restartOnEmptyDisk(witness);
+                    script.runForMillis(10_000);
+                }
+                installLegacyReports(script, script.cluster.listNodes(jurisdiction), nodes.subList(1, 3));
+            }
+
+            nodes.forEach(node -> node.bootstrapDevice(false));
+            nodes.forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            assertFormed(script, US);
+            KnownBugException.throwIf(countFoundedGroups(script, nodes.getFirst()) > 0, "eu was founded again");
+        });
     }
 
     /** Release 0.2.0 founded the jurisdiction a second time while one witness was down. */
