@@ -148,6 +148,7 @@ final class OperatorCommands {
         Topology.Replica leader = group.getRemoteLeader();
         if (leadership != null) {
             status.setLeading(true)
+                    .setBlockedByStall(leadership.isBlockedByStall())
                     .setLeaderRegion(localShard.getRegion())
                     .setCaughtUp(leadership.isServing()
                             && partition.getDetachedChanges().isEmpty());

@@ -255,6 +255,7 @@ public final class Heartbeats {
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
+                .setHasStalledWrites(health.hasStalledWrites())
                 .setHasSlowCheckpoints(health.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setMinLogPriority(health.getMinLogPriority().level);

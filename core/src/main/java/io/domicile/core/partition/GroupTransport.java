@@ -81,6 +81,11 @@ final class GroupTransport implements Transport {
     }
 
     @Override
+    public boolean hasStalledWrites(Replica replica) {
+        return replicas.resolve(replica).peer().hasStalledWrites();
+    }
+
+    @Override
     public boolean isHealthy(Replica replica) {
         return replicas.resolve(replica).peer().isHealthy();
     }

@@ -43,6 +43,7 @@ public final class OwnedCustomer {
     /** A lookup since {@link #readState} has found no proposal. */
     private boolean hasNoProposal;
 
+    private boolean wasLastReadPending;
     private boolean needsNextStep;
 
     /** A heartbeat round that started after the task's arrival has confirmed the leader. */
@@ -223,6 +224,7 @@ public final class OwnedCustomer {
     public boolean readLatestRecord(Slice key, RecordView target) {
         Proposals.Proposal pending = findLastProposal();
         RecordView mutation = pending != null ? getProposals().findMutation(pending, key) : null;
+        wasLastReadPending = mutation != null;
         if (mutation != null) {
             target.wrap(mutation);
         } else if (recordsLost || !customers.getStore().readRecord(digestHigh, digestLow, key, target)) {
@@ -231,6 +233,11 @@ public final class OwnedCustomer {
         return !target.isDeleted()
                 && (target.getExpiresAtMillis() == 0
                         || target.getExpiresAtMillis() > getNextHeader().getWatermarkMillis());
+    }
+
+    /** Returns whether the last {@link #readLatestRecord} found its record in a proposal, not in applied state. */
+    public boolean wasLastReadPending() {
+        return wasLastReadPending;
     }
 
     /** Returns whether this shard and a quorum of the owning group have disk space for a change with contents. */

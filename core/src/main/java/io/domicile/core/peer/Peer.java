@@ -59,6 +59,7 @@ public final class Peer {
     private int slowSyncMillis;
     private boolean healthy;
     private boolean hasCapacity;
+    private boolean hasStalledWrites;
     private boolean hasSlowCheckpoints;
     private boolean hasCheckpointHeadroom;
     private int minLogPriorityLevel;
@@ -153,6 +154,10 @@ public final class Peer {
         return hasCapacity;
     }
 
+    public boolean hasStalledWrites() {
+        return hasStalledWrites && isReachable();
+    }
+
     public boolean hasSlowCheckpoints() {
         return hasSlowCheckpoints;
     }
@@ -223,6 +228,7 @@ public final class Peer {
         healthy = reply.getHealthy();
         slowSyncMillis = reply.getSlowSyncMillis();
         hasCapacity = reply.getHasCapacity();
+        hasStalledWrites = reply.getHasStalledWrites();
         hasSlowCheckpoints = reply.getHasSlowCheckpoints();
         hasCheckpointHeadroom = reply.getHasCheckpointHeadroom();
         minLogPriorityLevel = reply.getMinLogPriority();

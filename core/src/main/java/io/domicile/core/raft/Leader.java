@@ -344,8 +344,9 @@ public final class Leader {
             listener.countEvent(RaftEvent.DISK_STALL);
         }
         wasStorageStalled = isStorageStalled;
-        blockedByStall =
-                (isStorageStalled || nowMillis - lastProgressMillis >= COMMIT_TIMEOUT_MILLIS) && needsStalledVoter();
+        blockedByStall = needsStalledFollower()
+                || ((isStorageStalled || nowMillis - lastProgressMillis >= COMMIT_TIMEOUT_MILLIS)
+                        && needsStalledVoter());
         // Another leader could not commit without space or past a stalled disk either, and would not even serve reads.
         if (!isIdle && needsStalledVoter()) {
             commitTimer.start(nowMillis, STALLED_COMMIT_TIMEOUT_MILLIS);
@@ -413,10 +414,28 @@ public final class Leader {
                 if (replicator.mayReplaceLeader()) {
                     return false;
                 }
-                hasHealthyVoter |= replicator.isHealthy();
+                hasHealthyVoter |= replicator.isHealthy() && !replicator.hasStalledWrites();
             }
         }
         return state.isStorageStalled() || !hasHealthyVoter;
+    }
+
+    /** Returns whether a follower reports a stall, and the reachable voters without one are no quorum. */
+    private boolean needsStalledFollower() {
+        for (Replicator replicator : replicators.getAll()) {
+            if (replicator.hasStalledWrites()) {
+                return Quorums.computeQuorumValue(state.getMembership(), this::countWritableReplica) == 0;
+            }
+        }
+        return false;
+    }
+
+    private long countWritableReplica(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        if (replicator != null) {
+            return replicator.isReachable() && !replicator.hasStalledWrites() ? 1 : 0;
+        }
+        return replicaId == identity.getReplicaId() ? 1 : 0;
     }
 
     /**

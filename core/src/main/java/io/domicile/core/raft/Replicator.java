@@ -258,6 +258,10 @@ final class Replicator {
         return transport.isHealthy(replica);
     }
 
+    boolean hasStalledWrites() {
+        return transport.hasStalledWrites(replica);
+    }
+
     /** Returns whether the follower should take over only if no other can. */
     boolean isWarmingUp() {
         return warmingUp;

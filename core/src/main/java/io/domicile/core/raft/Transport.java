@@ -41,6 +41,9 @@ public interface Transport {
     /** Returns whether {@code replica} is reachable, and last reported {@link LocalNode#isHealthy}. */
     boolean isHealthy(Replica replica);
 
+    /** Returns whether {@code replica} is reachable, and last reported that a stall keeps it from acknowledging writes. */
+    boolean hasStalledWrites(Replica replica);
+
     /** Returns the age of the oldest message, in either direction, that a slow link has not delivered yet, or 0. */
     long getBacklogMillis(Replica replica);
 

@@ -72,7 +72,10 @@ final class Deduplicator {
         }
     }
 
-    /** Returns the answer that an earlier request has determined, or null if {@code request} is new. */
+    /**
+     * Returns the answer that an earlier request has determined, or null if {@code request} is new. The answer comes from
+     * the last record that this method reads, so {@link OwnedCustomer#wasLastReadPending} applies to it.
+     */
     Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
         if (request.isRestoreWithoutId()) {
             return null;

@@ -46,6 +46,10 @@ final class WriteExecutor {
     private static final Response LOST_PROPOSAL = Failures.create(
                     FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the leader changed before the write was committed")
             .build();
+    private static final Response STALLED_PROPOSAL = Failures.create(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                    "the commit of an earlier attempt waits for a stalled disk")
+            .build();
     private static final Response LOST_STATE =
             Failures.createUnavailable("the leader changed during the request").build();
 
@@ -197,6 +201,15 @@ final class WriteExecutor {
             OwnedCustomer customer, RequestView request, Response answer, ProtoWriter response, Responder responder) {
         if (answer.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH) {
             reportFailure(customer, request, answer.getFailure(), response, responder);
+        } else if (!customer.wasLastReadPending()) {
+            // The result is committed, so no pending write can change it.
+            response.writeFields(answer);
+            addLeaderState(customer, customer.getPlacement(), response);
+            responses.sendResponse(responder, request.getCallId());
+        } else if (customer.getLeader().isBlockedByStall()) {
+            // Each repeat would be retained until the stall ends.
+            responses.markResidence(customer.getPlacement());
+            shedRequest(request, STALLED_PROPOSAL, response, responder);
         } else {
             response.writeFields(answer);
             if (!tryShedResult(request, response, responder)) {
@@ -351,9 +364,15 @@ final class WriteExecutor {
             }
             return refusal;
         }
-        if (customer.getLeader().isBlockedByStall() && !isReplay(customer, request)) {
-            responses.markResidence(customer.getPlacement());
-            return Failures.createUnavailable("too few replicas can sync their logs");
+        if (customer.getLeader().isBlockedByStall()) {
+            if (isReplay(customer, request)) {
+                return null;
+            }
+            // Under general overload the followers stall too, and clients must still back off.
+            if (!health.isBacklogged()) {
+                responses.markResidence(customer.getPlacement());
+                return Failures.createUnavailable("too few replicas can write to their disks");
+            }
         }
         if (customer.countGroupProposals() >= settings.maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES

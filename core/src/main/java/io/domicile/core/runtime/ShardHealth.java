@@ -23,6 +23,9 @@ public final class ShardHealth {
     /** That total is reset when no checkpoint has lagged for this long. */
     private static final long LAG_EXPIRY_MILLIS = 10_000;
 
+    /** The duration of one backlog from which writes count as stalled. It is below a leader's commit timeout. */
+    private static final long STALLED_BACKLOG_MILLIS = 1_000;
+
     private static final long LOAD_SAMPLE_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
@@ -35,6 +38,7 @@ public final class ShardHealth {
     private long sampleStartMillis;
     private long sampledRequestCount;
     private long backlogMillis;
+    private long continuousBacklogMillis;
     private long lagExpiryMillis = Long.MIN_VALUE;
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
@@ -97,6 +101,7 @@ public final class ShardHealth {
 
     /** Updates {@link #hasSlowCheckpoints} and {@link #hasCheckpointHeadroom}. It is called every {@code tickMillis}. */
     public void sampleUnsavedChanges(long nowMillis, long tickMillis) {
+        continuousBacklogMillis = isBacklogged() ? continuousBacklogMillis + tickMillis : 0;
         if (isCheckpointLagging()) {
             backlogMillis += isBacklogged() ? tickMillis : 0;
             lagExpiryMillis = nowMillis + LAG_EXPIRY_MILLIS;
@@ -115,6 +120,14 @@ public final class ShardHealth {
     /** Returns whether no checkpoint has lagged for {@link #MIN_HEADROOM_MILLIS}, or since the start. */
     public boolean hasCheckpointHeadroom() {
         return hasCheckpointHeadroom;
+    }
+
+    /**
+     * Returns whether this shard acknowledges no write until a sync or a checkpoint ends. The backlog of a full disk does
+     * not count, since it may last until an erasure commits.
+     */
+    public boolean hasStalledWrites() {
+        return durability.isStalled() || (continuousBacklogMillis >= STALLED_BACKLOG_MILLIS && hasCapacity());
     }
 
     /** Returns whether this shard is a good choice as a leader. */

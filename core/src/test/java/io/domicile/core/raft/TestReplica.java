@@ -279,6 +279,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean hasStalledWrites(Replica replica) {
+        return isReachable(replica) && replicasById.get(replica.id()).storage.isStalled();
+    }
+
+    @Override
     public boolean isHealthy(Replica replica) {
         return isReachable(replica) && replicasById.get(replica.id()).isHealthy();
     }

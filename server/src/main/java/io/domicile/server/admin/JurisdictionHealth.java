@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  *
  * @param serving every group of customers has a leader that a majority of the regions follows
  * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions,
- *     neither of which must finish a merge first
+ *     neither of which must finish a merge first, and no leader refuses writes because of a stalled disk
  * @param survivesRegionLoss it serves, and every group, including the catalog's, has a caught-up voter with free space
  *     in each region
  * @param catalogAvailable the catalog's groups have leaders; only changes of membership need them
@@ -109,7 +109,9 @@ public record JurisdictionHealth(
         return new JurisdictionHealth(
                 jurisdiction,
                 serving,
-                serving && hasSpaceInRegions(topology, reports, topology.partitionCount(), MAJORITY),
+                serving
+                        && hasSpaceInRegions(topology, reports, topology.partitionCount(), MAJORITY)
+                        && !hasStalledGroup(topology, members),
                 serving
                         && hasSpaceInRegions(
                                 topology, reports, topology.getCatalogPartition() + 1, Topology.REGION_COUNT)
@@ -154,7 +156,7 @@ public record JurisdictionHealth(
             problems.add(
                     nodes.stream().anyMatch(NodeHealth::diskFull)
                             ? "writes are refused until two regions have free space"
-                            : "some writes are refused until a second region has caught up");
+                            : "some writes are refused until a second region has caught up and has no stalled disk");
         }
         if (needsRecovery) {
             problems.add(
@@ -216,6 +218,12 @@ public record JurisdictionHealth(
         return IntStream.range(0, partitionCount)
                 .allMatch(partition ->
                         regionsByPartition.getOrDefault(partition, Set.of()).size() >= regionCount);
+    }
+
+    private static boolean hasStalledGroup(Topology topology, List<Member> members) {
+        return members.stream()
+                .map(Member::group)
+                .anyMatch(group -> group.getBlockedByStall() && group.getPartition() != topology.getCatalogPartition());
     }
 
     /** Counts the two replicas that a region has during a move as one. */

@@ -4,15 +4,12 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.domicile.client.ShardReport;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.server.admin.JurisdictionHealth;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,18 +128,7 @@ class DamagedPartitionTest {
 
             for (int count = 0; count < 100; count++) {
                 script.runForMillis(100);
-                List<ShardReport> reports = script.cluster.listNodes(EU).stream()
-                        .filter(SimulatedNode::isRunning)
-                        .map(node -> new ShardReport(
-                                node.machine.name,
-                                "eu-" + (node.machine.region + 1),
-                                0,
-                                Optional.of(node.findShard(0).getStatus()),
-                                List.of(),
-                                Optional.empty()))
-                        .toList();
-                JurisdictionHealth health = JurisdictionHealth.create(script.cluster.maps.getTopology(), "eu", reports);
-                assertThat(health.acceptsWrites()).isEqualTo(acceptsWrites);
+                assertThat(script.getHealth().acceptsWrites()).isEqualTo(acceptsWrites);
             }
         });
     }

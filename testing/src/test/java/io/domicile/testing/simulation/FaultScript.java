@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.client.ShardReport;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
@@ -19,10 +20,12 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
+import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.testing.history.HistoryChecker;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -234,6 +237,21 @@ final class FaultScript {
         return node.getShards().stream()
                 .flatMap(shard -> shard.getStatus().getGroupsList().stream())
                 .toList();
+    }
+
+    /** Returns what {@code status} would report for {@code eu}. */
+    JurisdictionHealth getHealth() {
+        List<ShardReport> reports = cluster.listNodes(EU).stream()
+                .filter(SimulatedNode::isRunning)
+                .map(node -> new ShardReport(
+                        node.machine.name,
+                        "eu-" + (node.machine.region + 1),
+                        0,
+                        Optional.of(node.findShard(0).getStatus()),
+                        List.of(),
+                        Optional.empty()))
+                .toList();
+        return JurisdictionHealth.create(cluster.maps.getTopology(), "eu", reports);
     }
 
     long countLedGroups(SimulatedNode node) {

@@ -88,6 +88,29 @@ class StoreBacklogTest {
         });
     }
 
+    @Test
+    void leaderKeepsItsGroupsWhileItsOnlyFollowerIsBacklogged() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode follower = script.getNode(EU, 1);
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delayCheckpoints(follower, Duration.ofSeconds(60));
+            for (int index = 0; index < 100; index++) {
+                script.startCall(
+                        script.cluster.listClients(EU).getFirst(), script.createPut("key/" + index, "v".repeat(5_000)));
+                script.runForMillis(100);
+            }
+
+            assertThat(follower.findShard(0).store.getDirtyBytes()).isGreaterThan(3 * CHECKPOINT_BYTES);
+            assertThat(script.sumCounters(EU, "commit_timeouts")).isZero();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+
+            delayCheckpoints(follower, Duration.ZERO);
+            script.runForMillis(60_000);
+            script.write(EU, "key", "new");
+        });
+    }
+
     private static void writeUntilBacklogged(FaultScript script, SimulatedNode node) {
         for (int index = 0; node.findShard(0).store.getDirtyBytes() <= 3 * CHECKPOINT_BYTES; index++) {
             assertThat(index).isLessThan(100);
