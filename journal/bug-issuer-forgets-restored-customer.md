@@ -22,10 +22,11 @@ The query also names erasure notices. If another jurisdiction serves the id, the
 | Reserve only in the issuer | By reasoning: a lost or erased customer has no record of its id. |
 | Give the hint attempt 0, or that of the newest location | By reasoning: it ties with real locations, and two recoveries can break a tie differently. It has attempt -1. |
 | Also reserve without a local header | A search with random orders of copies and recoveries found that two such jurisdictions wait for each other (`jurisdictionsWithoutHeaderDoNotWaitForEachOther`). |
+| Never replace a header | The same search: a restored erasure notice reserves the id without a hint, and the issuer then answered `customer_not_found` for a customer that a later recovery restored (`reservationForErasureNoticeGetsHintOfLaterHome`). |
 
-**Tests.** `ForgottenCreationRecoveryTest`. Eight of its cases failed before the fix. `BorderRulesTest` lists the new field, which only repeats digests of the query.
+**Tests.** `ForgottenCreationRecoveryTest`. Eight of its cases failed before the fix. `BorderRulesTest` lists the new fields, which only repeat digests of the query.
 
-**Cost.** One border message and one field. A recovered third jurisdiction can get a header for such a customer. After a recovery abroad, a page covers at
+**Cost.** One border message and two fields. A recovered third jurisdiction can get a header for such a customer. After a recovery abroad, a page covers at
 most 512 moved or erased customers with the default settings, and concurrent recoveries wait for each other more often.
 
 **Not fixed.** If the new customer's home is recovered at the same time as the copy with the old erasure, it repeats that erasure

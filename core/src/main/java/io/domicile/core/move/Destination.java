@@ -79,7 +79,8 @@ final class Destination {
     }
 
     void receiveIdReservation(OwnedCustomer customer, BorderMessage message) {
-        if (customer.getAppliedHeader().getSequence() == 0 && customer.admitsErasure()) {
+        if (IdReservations.isReservable(customer.getAppliedHeader(), message.getIdReservation())
+                && customer.admitsErasure()) {
             String sender = border.getJurisdiction(message.getOriginNodeId());
             customer.propose(
                     IdReservations.reserveId(

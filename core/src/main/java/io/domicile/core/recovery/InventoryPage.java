@@ -39,6 +39,7 @@ final class InventoryPage {
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
     private final Map<Digest, Set<String>> jurisdictionsWithoutHeader = new TreeMap<>();
+    private final Map<Digest, Set<String>> jurisdictionsWithoutHint = new TreeMap<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
     private final Set<String> lostDiskJurisdictions = new TreeSet<>();
 
@@ -107,6 +108,11 @@ final class InventoryPage {
     /** Returns the other jurisdictions that have no header for {@code digest}, if the query has named it. */
     Set<String> getJurisdictionsWithoutHeader(Digest digest) {
         return jurisdictionsWithoutHeader.getOrDefault(digest, Set.of());
+    }
+
+    /** Returns the other jurisdictions that have reserved {@code digest} without a hint, if the query has named it. */
+    Set<String> getJurisdictionsWithoutHint(Digest digest) {
+        return jurisdictionsWithoutHint.getOrDefault(digest, Set.of());
     }
 
     Set<String> getReconcilingJurisdictions() {
@@ -201,11 +207,8 @@ final class InventoryPage {
                         .add(jurisdiction);
             }
         }
-        for (Digest digest : InventoryResponder.decodeDigests(reply.getUnknownDigestsList())) {
-            jurisdictionsWithoutHeader
-                    .computeIfAbsent(digest, _ -> new TreeSet<>())
-                    .add(jurisdiction);
-        }
+        addJurisdiction(jurisdictionsWithoutHeader, reply.getUnknownDigestsList(), jurisdiction);
+        addJurisdiction(jurisdictionsWithoutHint, reply.getDigestsWithoutHintList(), jurisdiction);
         if (reply.getReconciling()) {
             reconcilingJurisdictions.add(jurisdiction);
         }
@@ -222,6 +225,12 @@ final class InventoryPage {
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {
             answeredHomes.remove(jurisdiction);
+        }
+    }
+
+    private static void addJurisdiction(Map<Digest, Set<String>> target, List<Long> digestHalves, String jurisdiction) {
+        for (Digest digest : InventoryResponder.decodeDigests(digestHalves)) {
+            target.computeIfAbsent(digest, _ -> new TreeSet<>()).add(jurisdiction);
         }
     }
 

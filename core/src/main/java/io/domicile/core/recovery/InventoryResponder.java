@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Border;
+import io.domicile.core.move.IdReservations;
 import io.domicile.core.move.LostHolders;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
@@ -194,9 +195,13 @@ final class InventoryResponder {
         for (Digest digest : movedDigests) {
             if (digest.compareTo(Border.getDigest(query.message())) >= 0
                     && digest.compareTo(last) <= 0
-                    && digest.getInitialHome() == query.group().getHome()
-                    && customers.getHeader(digest).getSequence() == 0) {
-                reply.addUnknownDigests(digest.high()).addUnknownDigests(digest.low());
+                    && digest.getInitialHome() == query.group().getHome()) {
+                CustomerHeader header = customers.getHeader(digest);
+                if (header.getSequence() == 0) {
+                    reply.addUnknownDigests(digest.high()).addUnknownDigests(digest.low());
+                } else if (IdReservations.hasEmptyPlacement(header)) {
+                    reply.addDigestsWithoutHint(digest.high()).addDigestsWithoutHint(digest.low());
+                }
             }
         }
         return reply.setLastDigestHigh(last.high()).setLastDigestLow(last.low());

@@ -203,7 +203,7 @@ final class Reconciliation {
         advanceSequence(change);
         if (message.hasOwnershipClaim() && OwnershipClaims.isGrantable(placement, message.getAttempt())) {
             proposeChange(OwnershipClaims.grantClaim(change, placement, sender).build());
-        } else if (message.hasIdReservation() && header.getSequence() == 0) {
+        } else if (message.hasIdReservation() && IdReservations.isReservable(header, message.getIdReservation())) {
             proposeChange(IdReservations.reserveId(change, placement, message.getIdReservation(), sender)
                     .build());
         }
@@ -382,22 +382,27 @@ final class Reconciliation {
      * either the reservation or that new customer.
      */
     private boolean tryReserveId(Digest digest, InventoryPage complete) {
-        List<String> possibleIssuers = complete.getJurisdictionsWithoutHeader(digest).stream()
-                .filter(name -> streamRecoveredJurisdictions().anyMatch(name::equals))
-                .toList();
-        if (possibleIssuers.isEmpty()) {
+        if (!complete.hasQueriedDigest(digest)) {
             return false;
         }
         CustomerHeader header = customers.getHeader(digest);
         List<ForeignRecord> records = complete.getRecords(digest);
-        // Two jurisdictions without a header would wait for each other.
-        if (header.getSequence() == 0
+        boolean needsHint = hasLocation(header, records);
+        List<String> possibleIssuers = streamRecoveredJurisdictions()
+                .filter(name -> complete.getJurisdictionsWithoutHeader(digest).contains(name)
+                        || (needsHint
+                                && complete.getJurisdictionsWithoutHint(digest).contains(name)))
+                .sorted()
+                .toList();
+        // Two jurisdictions with empty placements would wait for each other.
+        if (possibleIssuers.isEmpty()
+                || IdReservations.hasEmptyPlacement(header)
                 || header.getPlacement().getHome() != group.getHome()
                 || provesLocalCreation(digest, header)
                 || records.stream().anyMatch(ForeignRecord::provesCreation)) {
             return false;
         }
-        IdReservation.Builder reservation = IdReservation.newBuilder().setNeedsHint(hasLocation(header, records));
+        IdReservation.Builder reservation = IdReservation.newBuilder().setNeedsHint(needsHint);
         awaitedIssuers.addAll(possibleIssuers);
         possibleIssuers.stream()
                 .filter(name -> complete.hasReconciledGroup(name, digest))

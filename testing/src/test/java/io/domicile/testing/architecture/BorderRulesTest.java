@@ -35,7 +35,8 @@ class BorderRulesTest {
                         "inventory_reply.customers.moves: repeated MESSAGE",
                         "inventory_reply.customers.other_source_attempts: repeated UINT32",
                         "inventory_reply.erasures: repeated MESSAGE",
-                        "inventory_reply.unknown_digests: repeated FIXED64");
+                        "inventory_reply.unknown_digests: repeated FIXED64",
+                        "inventory_reply.digests_without_hint: repeated FIXED64");
     }
 
     @Test

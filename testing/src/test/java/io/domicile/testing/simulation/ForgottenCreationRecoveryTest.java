@@ -124,6 +124,21 @@ class ForgottenCreationRecoveryTest {
     }
 
     @Test
+    void reservationForErasureNoticeGetsHintOfLaterHome() {
+        runScript((script, oldest) -> {
+            List<Backup> older = takeBackups(script);
+            checkErasureFinishes(script, US);
+            recoverBackups(script, replaceHistory(script, oldest).get(BR));
+            checkIdIsInUse(script);
+
+            recoverBackups(script, older.get(US), older.get(BR));
+
+            assertThat(script.read(US, "key")).isEqualTo("old");
+            assertThat(getHint(script, EU)).isEqualTo("us");
+        });
+    }
+
+    @Test
     void restoredIssuerClaimsCustomerThatOnlyReservationLocates() {
         FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), ShardSettings.DEFAULT, script -> {
             List<Backup> oldest = takeBackups(script);
