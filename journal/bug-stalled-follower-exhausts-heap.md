@@ -12,6 +12,8 @@ however old the stall was.
 The existing `healthy` would not do: a voter with a full disk is unhealthy, and still commits erasures.
 
 **Test.** `StalledQuorumTest.idleGroupRefusesWritesOnceItsFollowersHaveStalled` failed without the fix, also with two stalled followers.
-On real processes, the live heaps after 100 s were 846 and 835 MiB before, and 250 and 284 MiB after.
+On real processes, the live heaps after 100 s were 846 and 835 MiB before, and 250 and 284 MiB in two runs after (154 and 152 MiB without a stall).
+No read failed in one of those. The other shared its CPUs with the simulator, and a quarter of its reads failed from 40 s on until the stall ended.
+We infer that a shard lost its leases, after which [no leader can be elected](bug-slow-syncs-depose-leaders.md) during the stall.
 
 **Cost.** One field in heartbeat replies. The writes of the 2 s before a shard notices its stall are still retained.
