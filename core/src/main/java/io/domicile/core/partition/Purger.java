@@ -164,7 +164,8 @@ public final class Purger {
         Purge purge = nextPurge;
         nextPurge = new Purge();
         incompletePurges.add(purge);
-        if (needsCheckpoint) {
+        // Replay can mark the store as damaged. Until a checkpoint removes that mark, each start distrusts the disk.
+        if (needsCheckpoint || store.isDamaged()) {
             needsCheckpoint = false;
             checkpointer.requestLogErasure(() -> purgeStore(purge));
         } else {

@@ -102,6 +102,29 @@ class StoreBehindLogTest {
     }
 
     @Test
+    void repairedStoreOfIdleNodeIsTrustedAfterRestart() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            SimulatedShard shard = node.findShard(0);
+            // The restart logs this commit. The log keeps all entries, so the repair needs no merge and its checkpoint.
+            shard.execute(() -> shard.store.checkpoint(() -> {}));
+            script.runForMillis(500);
+            restartAndRequireTrust(script, node);
+            script.waitUntilSettled();
+
+            restoreSnapshot(node, takeSnapshot(node).replaceFiles(STORE_FILES, Snapshot.EMPTY));
+            node.release();
+            script.waitUntil(node::isRunning);
+            assertThat(node.findShard(0).store.isDamaged()).isTrue();
+            script.waitUntilSettled();
+
+            restartAndRequireTrust(script, node);
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
     void completeStoreStaysTrusted() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode node = script.getNode(EU, 0);
