@@ -64,12 +64,11 @@ public final class Incarnations {
         durability.runWhenDurable(() -> undurableOrderCount--);
     }
 
+    /** Keeps the plans of a later order, because an empty disk can store it before it joins its peers' incarnation. */
     public void start(int incarnation) {
-        update(state.toBuilder()
-                .setCurrent(incarnation)
-                .clearPlans()
-                .addAllPlans(listOrderedPlans(incarnation))
-                .clearOrderedPlans());
+        IncarnationState.Builder next =
+                state.toBuilder().setCurrent(incarnation).clearPlans().addAllPlans(listOrderedPlans(incarnation));
+        update(incarnation < state.getOrdered() ? next : next.clearOrderedPlans());
     }
 
     /** Lists the plans that take effect when {@code incarnation} starts. */
