@@ -46,7 +46,7 @@ final class DiscardedTombstones {
     private void collectTombstones(RaftGroup group, long firstIndex) {
         for (long index = firstIndex; index <= group.getLastIndex(); index++) {
             entry.wrap(group.readEntry(index, entryBytes));
-            if (entry.hasChange() && entry.getChange().isClear()) {
+            if (entry.hasChange() && (entry.getChange().isClear() || DeferredCutovers.isDeferred(entry.getChange()))) {
                 tombstones.put(
                         entry.getChange().getDigest(),
                         new Tombstone(index, entry.getChange().getHeader().toMessage()));

@@ -44,6 +44,7 @@ final class GapRepair {
             header = previous.toBuilder()
                     .setSequence(held.getLast().change().getHeader().getSequence());
             header.getPlacementBuilder().setLost(previous.getPlacement().getLost() || previous.getSequence() == 0);
+            DeferredCutovers.markMove(header, first.change());
             if (previous.getPlacement().getErased()
                     && held.stream()
                             .anyMatch(each -> DiscardedTombstones.disprovesTombstone(

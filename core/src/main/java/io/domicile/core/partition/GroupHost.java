@@ -206,6 +206,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public void prepareForcedCommit() {
+        DeferredCutovers.deferCutovers(getGroup());
+    }
+
+    @Override
     public void notifyTruncation(long index) {
         markAllEntriesUrgent();
         RaftGroup group = getGroup();

@@ -116,6 +116,11 @@ public final class PartitionEntry implements LogEntry {
         return hasChange && change.hasMutations();
     }
 
+    @Override
+    public boolean isReplacement() {
+        return hasChange && DeferredCutovers.isDeferred(change);
+    }
+
     /** Returns the low half of the customer's digest. */
     @Override
     public long getOwnerKey() {

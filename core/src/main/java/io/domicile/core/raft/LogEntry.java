@@ -25,6 +25,11 @@ public interface LogEntry {
     /** Returns the well-distributed key by which {@link RaftGroup#filterEntries} finds the entry, or 0 for a control entry. */
     long getOwnerKey();
 
+    /** Returns whether replay replaces an entry of the same index and term by this one. See {@link RaftGroup#replaceEntry}. */
+    default boolean isReplacement() {
+        return false;
+    }
+
     int getSizeBytes();
 
     /** Writes the {@link #getSizeBytes} bytes that {@link LogStorage#decodeEntry} accepts. */

@@ -33,6 +33,8 @@ final class PersistentState implements LogReplayer {
     /** The commit index of the last hard state. */
     private long savedCommitIndex;
 
+    private int unsyncedReplacementCount;
+
     PersistentState(GroupIdentity identity, LogStorage storage) {
         this.identity = identity;
         this.storage = storage;
@@ -161,6 +163,23 @@ final class PersistentState implements LogReplayer {
         storage.appendEntry(index, entry);
     }
 
+    void replaceEntry(long index, LogEntry replacement) {
+        checkInvariant(
+                replacement.isReplacement(),
+                identity,
+                "replay would ignore the new entry %d of term %d",
+                index,
+                replacement.getTerm());
+        log.replaceFiltered(index, replacement);
+        storage.appendEntry(index, replacement);
+        unsyncedReplacementCount++;
+        awaitDurability(_ -> unsyncedReplacementCount--);
+    }
+
+    boolean hasUnsyncedReplacement() {
+        return unsyncedReplacementCount > 0;
+    }
+
     /** Returns the base that the log can have once the store has saved the entries up to {@code index}. */
     LogBase describeBase(long index) {
         return LogBase.newBuilder()
@@ -216,7 +235,13 @@ final class PersistentState implements LogReplayer {
 
     @Override
     public void replayEntry(long index, LogEntry entry) {
-        if (index <= log.getBaseIndex() || log.contains(index, entry.getTerm())) {
+        if (index <= log.getBaseIndex()) {
+            return;
+        }
+        if (log.contains(index, entry.getTerm())) {
+            if (entry.isReplacement()) {
+                log.replaceFiltered(index, entry);
+            }
             return;
         }
         if (index > log.getLastIndex() + 1) {

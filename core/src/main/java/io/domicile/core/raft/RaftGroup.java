@@ -196,6 +196,11 @@ public final class RaftGroup implements EntryReader {
         log.forEachIndex(ownerKey, this::filterEntry);
     }
 
+    /** Replaces the payload of an unapplied entry, also in the storage. {@code replacement} must not be longer. */
+    public void replaceEntry(long index, LogEntry replacement) {
+        state.replaceEntry(index, replacement);
+    }
+
     public long getCommitIndex() {
         return log.getCommitIndex();
     }
@@ -271,9 +276,11 @@ public final class RaftGroup implements EntryReader {
         return log.getLastIndex() == 0 && state.getMembership().getVersion() == 0;
     }
 
-    /** Returns whether this replica has processed every entry that its present leader inherited. */
+    /** Returns whether this replica has processed every entry that its present leader inherited, and a restart would replay the same. */
     public boolean hasCommittedInTerm() {
-        return (leader != null || support.getLeader() != null) && log.getTerm(log.getCommitIndex()) == state.getTerm();
+        return (leader != null || support.getLeader() != null)
+                && log.getTerm(log.getCommitIndex()) == state.getTerm()
+                && !state.hasUnsyncedReplacement();
     }
 
     /** Returns the base that a peer may adopt once it has merged this replica's state. */
@@ -592,6 +599,9 @@ public final class RaftGroup implements EntryReader {
             follower.forgetLeader();
             if (forced) {
                 truncateDiscardedEntries();
+                if (!state.getMembership().getReconciling()) {
+                    stateMachine.prepareForcedCommit();
+                }
             }
             leader = createLeader();
             leader.startTerm(forced);

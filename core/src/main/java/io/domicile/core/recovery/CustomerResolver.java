@@ -260,16 +260,18 @@ final class CustomerResolver {
                     && record.location().equals(location)
                     && (move == null || Moves.isUndecided(move))
                     && !placement.getErased()
-                    && (!Customers.isResident(previous) || record.summary().getVersion() > getIntactVersionBound())) {
+                    && (!Customers.isResident(previous)
+                            || record.summary().getVersion() > getIntactVersionBound(move))) {
                 return record;
             }
         }
         return null;
     }
 
-    /** A complete copy abroad is better than records of the same version that lack some changes. */
-    private long getIntactVersionBound() {
-        return previous.getVersion() - (placement.hasIntactSequence() ? 1 : 0);
+    /** A complete copy abroad is better than records of the same version that lack some changes, or whose cutover is deferred. */
+    private long getIntactVersionBound(@Nullable Move move) {
+        boolean hasDeferredCutover = move != null && move.getDecisionSequence() > 0;
+        return previous.getVersion() - (placement.hasIntactSequence() || hasDeferredCutover ? 1 : 0);
     }
 
     /** A third jurisdiction's hint can be the only trace of a commit. An abort would then destroy the last copy. */

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.partition.DeferredCutovers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
@@ -75,6 +76,7 @@ final class PlanExecutor {
                     plan.getPartition());
             counters.count(Counter.REBUILDS_FORCED);
             partition.getGroups().forEach(RaftGroup::distrust);
+            partition.getGroups().forEach(DeferredCutovers::prepareParticipant);
             plan.getParticipantsList().stream()
                     .filter(each -> each.getNodeId() == localShard.getNodeId()
                             && each.getReplicaId() != partition.getReplicas().getLocalId())

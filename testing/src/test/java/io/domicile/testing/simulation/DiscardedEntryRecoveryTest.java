@@ -167,7 +167,7 @@ class DiscardedEntryRecoveryTest {
         assertThat(response).isNotDone();
     }
 
-    private static GroupStatus getGroup(FaultScript script, SimulatedNode node, int home) {
+    static GroupStatus getGroup(FaultScript script, SimulatedNode node, int home) {
         int partition = script.cluster.scenario.topology().getPartition(script.customer.digest());
         return script.listGroups(node).stream()
                 .filter(group -> group.getPartition() == partition && group.getHome() == home)

@@ -1,0 +1,133 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.Response;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A restored log ends with the cutover of a move, and does not show whether that was committed. */
+class UncommittedCutoverRecoveryTest {
+    @Test
+    void keepsCustomerIfLostHistoryAbortedMove() {
+        FaultScript.run(script -> {
+            abortMoveAtSuccessor(script, logUncommittedCutover(script));
+
+            script.recoverJurisdiction(EU, replaceOtherDisks(script));
+
+            requireRecordOnEveryReplica(script);
+        });
+    }
+
+    @Test
+    void keepsCustomerIfNodesReplayTheirLogsAfterRecovery() {
+        FaultScript.run(script -> {
+            abortMoveAtSuccessor(script, logUncommittedCutover(script));
+            script.recoverJurisdiction(EU, replaceOtherDisks(script));
+
+            script.cluster.listNodes(EU).forEach(node -> node.holdDown(true));
+            script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            script.waitUntilSettled();
+
+            requireRecordOnEveryReplica(script);
+        });
+    }
+
+    @Test
+    void commitsMoveIfDestinationIsStillPrepared() {
+        FaultScript.run(script -> {
+            int attempt = logUncommittedCutover(script);
+
+            script.recoverJurisdiction(EU, replaceOtherDisks(script));
+
+            assertThat(script.getMove(EU, attempt).getState()).matches(TrackedMove::isCommitted);
+            waitForDestination(script, Residence.RESIDENCE_RESIDENT);
+            assertThat(script.read(US, "key")).isEqualTo("old");
+        });
+    }
+
+    /** No loss is accepted, so the simulator also requires that every replica applies the original cutover. */
+    @Test
+    void appliesCutoverThatQuorumHasLogged() {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                node.holdDown(true);
+                node.markUntrusted();
+                node.release();
+            }
+
+            script.recoverJurisdiction(EU, () -> {});
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("old");
+        });
+    }
+
+    /** Leaves the leader down and the border cut. Returns the attempt of the move. */
+    private static int logUncommittedCutover(FaultScript script) {
+        SimulatedNode survivor = script.getNode(EU, 0);
+        int attempt = script.startMove(EU, US);
+        waitForDestination(script, Residence.RESIDENCE_PREPARED);
+        long lastIndex = getGroup(script, survivor).getLastIndex();
+        script.cutLinks((from, to) ->
+                from.jurisdiction == to.jurisdiction && (from == survivor.machine || to == survivor.machine));
+        script.waitUntil(() -> getGroup(script, survivor).getLastIndex() > lastIndex);
+        script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+        script.runForMillis(100);
+        survivor.holdDown(false);
+        return attempt;
+    }
+
+    private static void abortMoveAtSuccessor(FaultScript script, int attempt) {
+        Request abort = script.customer
+                .createRequest()
+                .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
+                .build();
+        Response response =
+                script.await(script.startCall(script.cluster.listClients(EU).getLast(), abort));
+        assertThat(response.getMove().getState()).isEqualTo(MoveState.MOVE_STATE_ABORTING);
+        script.healLinks();
+        waitForDestination(script, Residence.RESIDENCE_ABSENT);
+    }
+
+    private static Runnable replaceOtherDisks(FaultScript script) {
+        List<SimulatedNode> others = List.of(script.getNode(EU, 1), script.getNode(EU, 2));
+        others.forEach(node -> node.holdDown(true));
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+        script.healLinks();
+        others.forEach(node -> node.replaceDevice(true));
+        script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+        return endLoss;
+    }
+
+    private static void requireRecordOnEveryReplica(FaultScript script) {
+        for (int home = 0; home < Topology.REGION_COUNT; home++) {
+            Response rehome = script.call(EU, script.createRehome(home));
+            assertThat(rehome.hasPlacement()).as("%s", rehome).isTrue();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        }
+    }
+
+    private static void waitForDestination(FaultScript script, Residence expected) {
+        script.waitUntil(() -> {
+            CustomerHeader header =
+                    script.cluster.monitor.getTracker(script.customer).getLatestHeader(US);
+            return header != null && header.getPlacement().getResidence() == expected;
+        });
+    }
+
+    private static GroupStatus getGroup(FaultScript script, SimulatedNode node) {
+        return DiscardedEntryRecoveryTest.getGroup(script, node, 0);
+    }
+}
