@@ -4,7 +4,7 @@
 
 **Symptom.** An isolated leader in eu logged the cutovers of moves to us. Its successor aborted the moves, and us erased its
 copies. The other two regions then lost their disks. `region recover` removed the records from the intact disk, and listed
-the customers as lost: 4 of 8 in our run, and 0 of 10 with the fix.
+the customers as lost: 4 of 8 in our run, and 0 of 7 with the fix.
 
 **Cause.** The recovery commits the whole elected log. The reconciliation learns of the abort only after the cutover has cleared the records.
 
