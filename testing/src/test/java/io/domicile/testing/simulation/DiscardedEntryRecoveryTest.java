@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
@@ -15,6 +16,7 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The surviving disk has discarded entries in the old home's log, and an acknowledged write in the new home's. */
 class DiscardedEntryRecoveryTest {
@@ -84,6 +86,31 @@ class DiscardedEntryRecoveryTest {
                     .isPositive();
             assertThat(script.getCounter(script.getNode(EU, 2), "deltas_received"))
                     .isZero();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A recovery commits a discarded write with a version that a later leader has issued again",
+            withExceptions = KnownBugException.class)
+    void discardedWriteHasOtherVersionThanLostWrite() {
+        FaultScript.run(script -> {
+            SimulatedNode survivor = script.getNode(EU, 0);
+            script.cutLinks((from, to) -> from == survivor.machine || to == survivor.machine);
+            sendUncommitted(script, survivor, script.createPut("key", "discarded").toBuilder(), 0);
+            SimulatedClient client = script.cluster.listClients(EU).getLast();
+            long lostVersion = script.await(script.startCall(client, script.createPut("key", "lost")))
+                    .getTransaction()
+                    .getVersion();
+            assertThat(lostVersion).isPositive();
+            survivor.holdDown(false);
+
+            script.recoverJurisdiction(EU, UncommittedCutoverRecoveryTest.replaceOtherDisks(script));
+
+            OperationResult result =
+                    script.call(EU, script.createGet("key")).getTransaction().getResults(0);
+            assertThat(result.getValue().toStringUtf8()).isIn("old", "discarded");
+            KnownBugException.throwIf(result.getVersion() == lostVersion, "two values have version " + lostVersion);
         });
     }
 

@@ -101,7 +101,7 @@ class UncommittedCutoverRecoveryTest {
         waitForDestination(script, Residence.RESIDENCE_ABSENT);
     }
 
-    private static Runnable replaceOtherDisks(FaultScript script) {
+    static Runnable replaceOtherDisks(FaultScript script) {
         List<SimulatedNode> others = List.of(script.getNode(EU, 1), script.getNode(EU, 2));
         others.forEach(node -> node.holdDown(true));
         Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
