@@ -6,10 +6,10 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
-import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.RejectionReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +48,16 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
-    public void observeIncarnations(Peer peer, PeerFrameOrBuilder reply) {
+    public void observeIncarnations(Peer peer, RecoveryIdentity identity, HeartbeatReply reply) {
         ShardComponents components = shard.getComponents();
-        components.incarnations.raiseHighest(reply.getHeartbeatReply().getHighestIncarnation());
-        reply.getHeartbeatReply().getForeignIncarnationsMap().forEach(components.moveDriver::observeIncarnation);
-        if (reply.getIncarnation() > components.incarnations.getCurrent()
-                && !components.recovery.tryJoin(reply.getIncarnation())) {
+        RecoveryIdentity current = components.incarnations.getCurrentIdentity();
+        if (identity.incarnation() >= current.incarnation() && current.isLaterThan(identity)) {
+            // The numbers of a discarded history would make the present incarnations of other jurisdictions obsolete.
+            return;
+        }
+        components.incarnations.raiseHighest(reply.getHighestIncarnation());
+        reply.getForeignIncarnationsMap().forEach(components.moveDriver::observeIncarnation);
+        if (identity.isLaterThan(current) && !components.recovery.tryJoin(identity)) {
             rejectDisk(peer, RejectionReason.REJECTION_REASON_OLD_INCARNATION);
         }
     }

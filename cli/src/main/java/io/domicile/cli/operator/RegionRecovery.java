@@ -233,7 +233,8 @@ final class RegionRecovery {
                         .map(Topology.Jurisdiction::name)
                         .filter(name -> !name.equals(jurisdiction))
                         .toList(),
-                erased);
+                erased,
+                System.currentTimeMillis());
         procedure.addMovesAbroad(movesAbroad);
         procedure.addForeignErasures(erasedAbroad);
         procedure.addRevokedUsers(evidence.listRevokedUsers());

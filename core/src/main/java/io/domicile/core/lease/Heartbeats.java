@@ -11,6 +11,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
@@ -49,7 +50,7 @@ public final class Heartbeats {
         void distrustDisk();
 
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
-        void observeIncarnations(Peer peer, PeerFrameOrBuilder reply);
+        void observeIncarnations(Peer peer, RecoveryIdentity identity, HeartbeatReply reply);
 
         /** Returns why a node must never run on the disk that {@code reply} describes, or null if it may. */
         @Nullable
@@ -250,6 +251,7 @@ public final class Heartbeats {
                 .setLineage(session.getLineage())
                 .putAllForeignIncarnations(incarnations.getForeign())
                 .setHighestIncarnation(incarnations.getHighest())
+                .addAllRecoveryIds(incarnations.getCurrentIdentity().recoveryIds())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
                 .setUtilizationPercent(utilization.getPercent())
@@ -290,8 +292,9 @@ public final class Heartbeats {
         if (frame.getPeerSession() != session.getId()) {
             return;
         }
-        listener.observeIncarnations(from, frame);
-        if (frame.getIncarnation() != incarnations.getCurrent()) {
+        RecoveryIdentity identity = new RecoveryIdentity(frame.getIncarnation(), reply.getRecoveryIdsList());
+        listener.observeIncarnations(from, identity, reply);
+        if (!identity.isSameRecovery(incarnations.getCurrentIdentity())) {
             return;
         }
         if (frame.getSession() != from.getSession() && reply.getRound() > link.sessionRound) {

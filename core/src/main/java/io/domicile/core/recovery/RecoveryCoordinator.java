@@ -17,6 +17,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -156,6 +157,7 @@ public final class RecoveryCoordinator {
                 || !order.getLostDisksList().stream().allMatch(planExecutor::isLocalDisk)) {
             return "each plan of force_rebuild needs one voter per region, and only nodes of this jurisdiction";
         }
+        RecoveryIdentity identity = new RecoveryIdentity(incarnation, order.getRecoveryIdsList());
         if (incarnation == 0) {
             surveyJurisdictions();
         } else if (!order.getStart()) {
@@ -164,7 +166,7 @@ public final class RecoveryCoordinator {
                     continuingIncarnation = incarnation;
                 }
                 incarnations.storeOrder(
-                        incarnation,
+                        identity,
                         session.getLineage().getId(),
                         order.getPlansList().stream()
                                 .filter(plan -> partitions.belongsToShard(plan.getPartition()))
@@ -175,7 +177,7 @@ public final class RecoveryCoordinator {
                                 .toList());
             }
         } else if (incarnation == incarnations.getCurrent()
-                || (incarnation > incarnations.getCurrent() && tryJoin(incarnation))) {
+                || (incarnation > incarnations.getCurrent() && tryJoin(identity))) {
             undoneMoves.addFinishedMoves(order.getMovesAbroadList(), digest -> partitions.find(digest) != null);
             erasures = new ProvenErasures(
                     selectErasures(order.getErasedDigestsList()), selectErasures(order.getForeignErasedDigestsList()));
@@ -184,11 +186,16 @@ public final class RecoveryCoordinator {
     }
 
     /** Starts a later incarnation, unless this disk holds data and was not part of that recovery. */
-    public boolean tryJoin(int incarnation) {
-        if (incarnations.getLastOrdered() != incarnation && hasData()) {
+    public boolean tryJoin(RecoveryIdentity identity) {
+        int incarnation = identity.incarnation();
+        // Frames carry only the incarnation, so sessions of the discarded history would outlast a change of the ids
+        // alone.
+        if (incarnation <= incarnations.getCurrent()
+                || (!incarnations.getOrderedIdentity().isSameRecovery(identity) && hasData())) {
             return false;
         }
         LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
+        incarnations.setStartingRecoveryIds(identity.recoveryIds());
         planExecutor.startIncarnation(incarnation);
         onJoin.run();
         erasures = null;
@@ -286,6 +293,8 @@ public final class RecoveryCoordinator {
                 .setHighestIncarnation(Math.max(incarnations.getHighest(), incarnations.getLastOrdered()))
                 .setOrderedIncarnation(
                         incarnations.getOrdered(session.getLineage().getId()))
+                .addAllRecoveryIds(incarnations.getCurrentIdentity().recoveryIds())
+                .addAllOrderedRecoveryIds(incarnations.getOrderedIdentity().recoveryIds())
                 .setStarted(erasures != null)
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())

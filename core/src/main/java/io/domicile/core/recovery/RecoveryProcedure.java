@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Limits;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -82,13 +82,19 @@ public final class RecoveryProcedure {
     private final Map<Integer, RecoveryPlan> plansByPartition = new TreeMap<>();
     private List<Integer> previousUncoveredPartitions = List.of();
     private List<Holder> lostDisks = List.of();
+
+    /** The id of this run until {@link #isStored}, and then the ids that every shard has stored. */
+    private List<Long> recoveryIds;
+
     private int incarnation;
     private int reerasedCustomerCount;
     private int witnessPollCount;
     private boolean isStored;
     private boolean continuesRecovery;
 
-    public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests) {
+    /** {@code wallMillis} is the present time, which becomes the run's id in a {@link RecoveryIdentity}. */
+    public RecoveryProcedure(Collection<String> otherJurisdictions, Collection<Digest> erasedDigests, long wallMillis) {
+        recoveryIds = List.of(wallMillis);
         unsurveyedJurisdictions = new TreeSet<>(otherJurisdictions);
         this.erasedDigests = List.copyOf(erasedDigests);
     }
@@ -203,8 +209,16 @@ public final class RecoveryProcedure {
         }
         requirePlansCoverReplicas(surveys);
         if (!isStored) {
+            List<Long> commonIds = new ArrayList<>(statuses.getFirst().getOrderedRecoveryIdsList());
+            statuses.forEach(status -> commonIds.retainAll(status.getOrderedRecoveryIdsList()));
             isStored = previousUncoveredPartitions.isEmpty()
-                    && statuses.stream().allMatch(status -> status.getOrderedIncarnation() == incarnation);
+                    && statuses.stream()
+                            .map(status -> new RecoveryIdentity(
+                                    status.getOrderedIncarnation(), status.getOrderedRecoveryIdsList()))
+                            .allMatch(new RecoveryIdentity(incarnation, commonIds)::isSameRecovery);
+            if (isStored) {
+                recoveryIds = commonIds;
+            }
             return createOrder(reports);
         }
         requireOrderCoversLosses(reports);
@@ -216,7 +230,7 @@ public final class RecoveryProcedure {
 
     /** Returns the outcome of the last recovery, as far as the processes of {@code reports} remember it. */
     public static RecoveryProcedure readFinishedRun(List<Report> reports) {
-        RecoveryProcedure run = new RecoveryProcedure(List.of(), List.of());
+        RecoveryProcedure run = new RecoveryProcedure(List.of(), List.of(), 0);
         List<RecoveryStatus> statuses =
                 reports.stream().map(report -> report.status().getRecovery()).toList();
         run.incarnation =
@@ -286,8 +300,10 @@ public final class RecoveryProcedure {
     }
 
     private ForcedRebuild createOrder(List<Report> reports) {
-        ForcedRebuild.Builder order =
-                ForcedRebuild.newBuilder().setIncarnation(incarnation).setStart(isStored);
+        ForcedRebuild.Builder order = ForcedRebuild.newBuilder()
+                .setIncarnation(incarnation)
+                .addAllRecoveryIds(recoveryIds)
+                .setStart(isStored);
         reports.stream()
                 .filter(Report::isRecovering)
                 .map(report -> Holder.newBuilder()
@@ -383,15 +399,16 @@ public final class RecoveryProcedure {
      * stay different if a run was interrupted, and the next run covers them all.
      */
     private static boolean hasMixedGroup(List<Report> reports) {
-        Map<GroupId, Set<Integer>> incarnations = new HashMap<>();
+        Map<GroupId, List<RecoveryIdentity>> identities = new HashMap<>();
         for (Report report : reports) {
+            RecoveryStatus status = report.status().getRecovery();
             report.status().getGroupsList().stream()
                     .filter(GroupStatus::getElectable)
-                    .forEach(group -> incarnations
-                            .computeIfAbsent(new GroupId(group), _ -> new HashSet<>())
-                            .add(report.status().getRecovery().getIncarnation()));
+                    .forEach(group -> identities
+                            .computeIfAbsent(new GroupId(group), _ -> new ArrayList<>())
+                            .add(new RecoveryIdentity(status.getIncarnation(), status.getRecoveryIdsList())));
         }
-        return incarnations.values().stream().anyMatch(each -> each.size() > 1);
+        return identities.values().stream().anyMatch(each -> !each.stream().allMatch(each.getFirst()::isSameRecovery));
     }
 
     private void requireOrderCoversLosses(List<Report> reports) {

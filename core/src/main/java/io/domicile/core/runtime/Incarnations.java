@@ -5,6 +5,8 @@ import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.RecoveryPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Incarnations {
     private final Durability durability;
     private IncarnationState state = IncarnationState.getDefaultInstance();
+    private List<Long> startingRecoveryIds = List.of();
     private int undurableOrderCount;
 
     public Incarnations(Durability durability) {
@@ -27,6 +30,14 @@ public final class Incarnations {
     /** Returns the incarnation to which the data on this disk belongs. */
     public int getCurrent() {
         return state.getCurrent();
+    }
+
+    public RecoveryIdentity getCurrentIdentity() {
+        return new RecoveryIdentity(state.getCurrent(), state.getRecoveryIdsList());
+    }
+
+    public RecoveryIdentity getOrderedIdentity() {
+        return new RecoveryIdentity(state.getOrdered(), state.getOrderedRecoveryIdsList());
     }
 
     /** Returns the highest incarnation that any jurisdiction is known to have started. */
@@ -54,9 +65,16 @@ public final class Incarnations {
         return undurableOrderCount == 0 && state.getOrderedLineageId() == lineageId ? state.getOrdered() : 0;
     }
 
-    public void storeOrder(int incarnation, long lineageId, List<RecoveryPlan> plans) {
+    /** Keeps the ids of other orders for the same incarnation, since a concurrent run may start any of them. */
+    public void storeOrder(RecoveryIdentity identity, long lineageId, List<RecoveryPlan> plans) {
+        Set<Long> recoveryIds = new TreeSet<>(identity.recoveryIds());
+        if (identity.incarnation() == state.getOrdered()) {
+            recoveryIds.addAll(state.getOrderedRecoveryIdsList());
+        }
         update(state.toBuilder()
-                .setOrdered(incarnation)
+                .setOrdered(identity.incarnation())
+                .clearOrderedRecoveryIds()
+                .addAllOrderedRecoveryIds(recoveryIds)
                 .setOrderedLineageId(lineageId)
                 .clearOrderedPlans()
                 .addAllOrderedPlans(plans));
@@ -64,10 +82,19 @@ public final class Incarnations {
         durability.runWhenDurable(() -> undurableOrderCount--);
     }
 
+    /** Sets the ids that {@link #start} persists with the next incarnation. */
+    public void setStartingRecoveryIds(List<Long> recoveryIds) {
+        startingRecoveryIds = recoveryIds;
+    }
+
     /** Keeps the plans of a later order, because an empty disk can store it before it joins its peers' incarnation. */
     public void start(int incarnation) {
-        IncarnationState.Builder next =
-                state.toBuilder().setCurrent(incarnation).clearPlans().addAllPlans(listOrderedPlans(incarnation));
+        IncarnationState.Builder next = state.toBuilder()
+                .setCurrent(incarnation)
+                .clearRecoveryIds()
+                .addAllRecoveryIds(startingRecoveryIds)
+                .clearPlans()
+                .addAllPlans(listOrderedPlans(incarnation));
         update(incarnation < state.getOrdered() ? next : next.clearOrderedPlans());
     }
 

@@ -32,7 +32,7 @@ class RecoveryProcedureTest {
                             .toList())),
             List.of());
 
-    private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of());
+    private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of(), 1);
 
     @Test
     void completesRunThatStartedOnlySomePartitions() {

@@ -315,7 +315,7 @@ class RecoveryAfterNodeChangeTest {
                     .flatMap(report -> report.status().getHoldersList().stream())
                     .anyMatch(holder -> holder.getNodeId() == added.nodeId));
 
-            ForcedRebuild repeatedOrder = new RecoveryProcedure(List.of(), List.of())
+            ForcedRebuild repeatedOrder = new RecoveryProcedure(List.of(), List.of(), 1)
                     .planOrder(operator.getTopology(), operator.listReports());
 
             assertThat(repeatedOrder.getIncarnation()).isEqualTo(2);
@@ -461,7 +461,7 @@ class RecoveryAfterNodeChangeTest {
             firstNodes.forEach(node -> operator.sendOrder(node, ForcedRebuild.getDefaultInstance()));
             script.runForMillis(1_000);
 
-            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of());
+            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of(), 1);
             assertThatThrownBy(() -> procedure.planOrder(script.cluster.scenario.topology(), operator.listReports()))
                     .hasMessageContaining("ids [" + added.nodeId + "]");
         });

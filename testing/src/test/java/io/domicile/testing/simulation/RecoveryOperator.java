@@ -265,7 +265,7 @@ final class RecoveryOperator {
         if (procedure == null) {
             List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
             others.remove(jurisdiction);
-            procedure = new RecoveryProcedure(others, erasedDigests);
+            procedure = new RecoveryProcedure(others, erasedDigests, cluster.environment.events.getNowMillis());
             procedure.addMovesAbroad(movesAbroad);
             procedure.addForeignErasures(foreignErasedDigests);
         }

@@ -1,0 +1,165 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.ForgottenMoveRecoveryTest.takeBackups;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two runs of {@code region recover} select their incarnations without knowing of each other. */
+class RepeatedIncarnationTest {
+    private static final int OBSERVATION_MILLIS = 10_000;
+
+    /** {@code endLoss} checks the outcome of the recovery that has discarded {@code backup}. */
+    private record DiscardedHistory(Backup backup, Runnable endLoss) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsDiskOfDiscardedHistoryWithSameIncarnation(boolean isFlagged) {
+        FaultScript.run(script -> {
+            DiscardedHistory discarded = discardRecoveries(script, 1);
+            discarded.endLoss().run();
+
+            assertThat(listReplacedNodesAfterRestore(script, discarded.backup(), isFlagged))
+                    .containsExactly("eu-3-0");
+            script.waitUntilSettled();
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The higher incarnation counts as the later one", withExceptions = KnownBugException.class)
+    void rejectsDiskOfDiscardedHistoryWithHigherIncarnation() {
+        FaultScript.run(script -> {
+            DiscardedHistory discarded = discardRecoveries(script, 2);
+
+            List<String> replacedNodes = listReplacedNodesAfterRestore(script, discarded.backup(), true);
+
+            KnownBugException.throwIf(
+                    replacedNodes.contains("eu-1-0") || replacedNodes.contains("eu-2-0"),
+                    "a node of the present history has stopped");
+            assertThat(replacedNodes).containsExactly("eu-3-0");
+        });
+    }
+
+    @Test
+    void concurrentRunsStartOneRecovery() {
+        FaultScript.run(script -> {
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            Runnable endLoss = RegionRecoveryTest.restoreSnapshots(
+                    script, takeBackups(script).get(EU).snapshots(), true);
+            script.runForMillis(OBSERVATION_MILLIS);
+            List<RecoveryProcedure> runs = LongStream.of(1, 2, 3)
+                    .mapToObj(wallMillis -> new RecoveryProcedure(List.of(), List.of(), wallMillis))
+                    .toList();
+            List<ForcedRebuild> orders = planOrders(operator, runs);
+            for (int index = 0; index < nodes.size(); index++) {
+                operator.sendOrder(nodes.get(index), orders.get(index));
+            }
+            script.runForMillis(1_000);
+            assertThat(planOrders(operator, runs)).noneMatch(ForcedRebuild::getStart);
+
+            nodes.forEach(node -> operator.sendOrder(node, orders.getFirst()));
+            script.runForMillis(1_000);
+            List<ForcedRebuild> startOrders = planOrders(operator, runs);
+            for (int index = 0; index < nodes.size(); index++) {
+                operator.sendOrder(nodes.get(index), startOrders.get(index));
+            }
+            script.waitUntilSettled();
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(listReplacedNodes(script)).isEmpty();
+            assertThat(getIncarnation(script)).isEqualTo(1);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    private static List<ForcedRebuild> planOrders(RecoveryOperator operator, List<RecoveryProcedure> runs) {
+        return runs.stream()
+                .map(run -> run.planOrder(operator.getTopology(), operator.listReports()))
+                .toList();
+    }
+
+    /** Returns a backup of eu after {@code recoveryCount} recoveries, which all jurisdictions then forget. */
+    private static DiscardedHistory discardRecoveries(FaultScript script, int recoveryCount) {
+        List<Backup> older = takeBackups(script);
+        for (int index = 0; index < recoveryCount; index++) {
+            recoverWithInitialMap(script, List.of(older.get(EU))).run();
+        }
+        assertThat(getIncarnation(script)).isEqualTo(recoveryCount);
+        script.write(EU, "key", "discarded");
+        Backup discarded = takeBackups(script).get(EU);
+        Runnable endLoss = recoverWithInitialMap(script, older);
+        assertThat(getIncarnation(script)).isEqualTo(1);
+        return new DiscardedHistory(discarded, endLoss);
+    }
+
+    /** Restores {@code backups} together, and recovers them in order with a {@code cluster.json} that shows no recovery. */
+    private static Runnable recoverWithInitialMap(FaultScript script, List<Backup> backups) {
+        Topology topology = script.cluster.scenario.topology();
+        script.cluster.nodes.forEach(node -> node.holdDown(false));
+        script.runForMillis(OBSERVATION_MILLIS);
+        List<Runnable> lossEnds = backups.stream()
+                .map(backup ->
+                        RegionRecoveryTest.restoreSnapshots(script, backup.jurisdiction(), backup.snapshots(), true))
+                .toList();
+        script.cluster.nodes.forEach(node -> node.getDevice().topology = topology);
+        script.cluster.nodes.forEach(SimulatedNode::release);
+        script.runForMillis(OBSERVATION_MILLIS);
+        for (Backup backup : backups) {
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(backup.jurisdiction());
+            List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
+            others.remove(backup.jurisdiction());
+            RecoveryProcedure run =
+                    new RecoveryProcedure(others, List.of(), script.cluster.environment.events.getNowMillis());
+            script.waitUntil(() -> {
+                ForcedRebuild order = run.planOrder(topology, operator.listReports());
+                if (order != null) {
+                    script.cluster.listNodes(backup.jurisdiction()).forEach(node -> operator.sendOrder(node, order));
+                }
+                script.runForMillis(RecoveryOperator.POLL_MILLIS);
+                return operator.listReports().stream()
+                        .allMatch(report -> report.status().getRecovery().getStarted());
+            });
+        }
+        script.waitUntilSettled();
+        return () -> lossEnds.forEach(Runnable::run);
+    }
+
+    private static List<String> listReplacedNodesAfterRestore(FaultScript script, Backup backup, boolean isFlagged) {
+        SimulatedNode node = script.getNode(EU, 2);
+        node.holdDown(true);
+        node.getDevice().disk.restoreSnapshot(backup.snapshots().get(2));
+        if (isFlagged) {
+            node.markUntrusted();
+        }
+        node.release();
+        long deadlineMillis = script.cluster.environment.events.getNowMillis() + OBSERVATION_MILLIS;
+        script.waitUntil(() -> !listReplacedNodes(script).isEmpty()
+                || script.cluster.environment.events.getNowMillis() >= deadlineMillis);
+        return listReplacedNodes(script);
+    }
+
+    /** The simulator replaces the disk of a node that stops because of a recovery. */
+    private static List<String> listReplacedNodes(FaultScript script) {
+        return script.cluster.listNodes(EU).stream()
+                .filter(node -> node.listDevices().size() > 1)
+                .map(node -> node.machine.name)
+                .toList();
+    }
+
+    private static int getIncarnation(FaultScript script) {
+        return script.getNode(EU, 0).findShard(0).getStatus().getRecovery().getIncarnation();
+    }
+}
