@@ -149,9 +149,11 @@ final class InventoryPage {
                 .toList();
     }
 
-    /** Returns whether a jurisdiction has only a mark of loss, which has no attempt until it has reconciled {@code digest}. */
-    boolean hasUnreconciledLoss(Digest digest) {
-        return streamRecords(digest).anyMatch(record -> isUnreconciledLoss(digest, record));
+    /** Lists the records that are only a mark of loss, which has no attempt until its jurisdiction has reconciled {@code digest}. */
+    List<ForeignRecord> listUnreconciledLosses(Digest digest) {
+        return streamRecords(digest)
+                .filter(record -> isUnreconciledLoss(digest, record))
+                .toList();
     }
 
     private boolean isUnreconciledLoss(Digest digest, ForeignRecord record) {

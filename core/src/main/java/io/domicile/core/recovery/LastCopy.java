@@ -35,6 +35,20 @@ record LastCopy(CustomerHeader header, int newestAttempt, List<ForeignRecord> re
                 .orElse(null);
     }
 
+    /**
+     * Returns whether the newest location is an arrival in {@code owner}, which has this copy, after both the copy and {@code
+     * loss}. The jurisdiction of {@code loss} then grants no claim, and may be waiting for {@code owner}.
+     */
+    boolean hasArrivalAfterLoss(String owner, ForeignRecord loss) {
+        Location local = Location.deduce(header, owner);
+        return local != null
+                && newestAttempt > Math.max(local.attempt(), loss.location().attempt())
+                && records.stream()
+                        .map(ForeignRecord::location)
+                        .filter(location -> location.attempt() == newestAttempt)
+                        .allMatch(location -> location.jurisdiction().equals(owner));
+    }
+
     /** Returns whether {@code jurisdiction} is the newest home, and reports no complete copy that is as new as this one. */
     boolean isHomeWithoutRecords(String jurisdiction) {
         // An inventory can omit the header here, and a reservation is then the newest location that the others see.

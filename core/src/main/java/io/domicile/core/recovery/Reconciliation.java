@@ -101,6 +101,9 @@ final class Reconciliation {
     /** The start of the next page, or null after the last. */
     private @Nullable Digest cursor;
 
+    /** The jurisdiction that must reconcile the customer at {@link #cursor} first, because it may still find its arrival. */
+    private @Nullable String awaitedDestination;
+
     private @Nullable InventoryPage page;
 
     /** The local sequence numbers from before the page was requested. */
@@ -184,11 +187,16 @@ final class Reconciliation {
         }
     }
 
-    /** Handles {@code message} for a customer before {@link #cursor}, so that two recoveries never wait for each other to serve. */
+    /**
+     * Handles {@code message} for a customer before {@link #cursor}, and a reservation from {@link #awaitedDestination} for
+     * the customer at it, so that two recoveries never wait for each other.
+     */
     void receiveClaimOrReservation(String sender, BorderMessage message) {
         Digest digest = Border.getDigest(message);
+        boolean unblocksDestination =
+                message.hasIdReservation() && digest.equals(cursor) && sender.equals(awaitedDestination);
         if (localShard.getTopology().getPartition(digest) != partition.getIndex()
-                || (cursor != null && digest.compareTo(cursor) >= 0)
+                || (cursor != null && digest.compareTo(cursor) >= 0 && !unblocksDestination)
                 || !leader.equals(group.getLeader())
                 || !group.getMembership().getReconciling()
                 || !isReadyToPropose()) {
@@ -206,6 +214,10 @@ final class Reconciliation {
         } else if (message.hasIdReservation() && IdReservations.isReservable(header, message.getIdReservation())) {
             proposeChange(IdReservations.reserveId(change, placement, message.getIdReservation(), sender)
                     .build());
+            if (unblocksDestination) {
+                // The pending page has the previous sequence number, and would skip the customer.
+                page = null;
+            }
         }
     }
 
@@ -306,24 +318,27 @@ final class Reconciliation {
         digests.addAll(complete.getErasures().local().tailSet(first));
         digests.addAll(complete.getErasures().foreign().tailSet(first));
         Digest firstDeferred = null;
+        awaitedDestination = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
             List<ForeignRecord> records = complete.getRecords(digest);
             ForgottenArrival forgotten = findForgottenArrival(digest, complete);
-            boolean isUndetermined = false;
+            String unreconciledDestination = null;
             if (forgotten != null) {
                 // While only some of its groups have passed the customer, the owning one may still find the arrival.
-                isUndetermined = forgotten
-                                .replacementHome()
-                                .equals(localShard.getJurisdiction().name())
-                        && complete.listUnreconciledJurisdictions(digest)
-                                .contains(forgotten.location().jurisdiction());
+                // Every jurisdiction waits: a hint to the replacement home would tie with the true location.
+                String destination = forgotten.location().jurisdiction();
+                if (complete.listUnreconciledJurisdictions(digest).contains(destination)) {
+                    unreconciledDestination = destination;
+                }
                 records = forgotten.replaceLocations(records);
             }
-            boolean awaitsHome =
-                    tryReserveId(digest, complete) || isUndetermined || tryClaimOwnership(digest, records, complete);
+            boolean awaitsHome = tryReserveId(digest, complete)
+                    || unreconciledDestination != null
+                    || tryClaimOwnership(digest, records, complete);
             if (firstDeferred == null
                     && (awaitsHome || !tryReconcileCustomer(digest, records, forgotten, erasures, complete))) {
                 firstDeferred = digest;
+                awaitedDestination = unreconciledDestination;
             }
         }
         if (firstDeferred != null) {
@@ -450,20 +465,22 @@ final class Reconciliation {
      * lost it and gets a claim, or has yet to find that out.
      */
     private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records, InventoryPage complete) {
-        if (records.isEmpty() && !complete.hasUnreconciledLoss(digest)) {
+        List<ForeignRecord> losses = complete.listUnreconciledLosses(digest);
+        if (records.isEmpty() && losses.isEmpty()) {
             return false;
         }
         CustomerHeader header = customers.getHeader(digest);
         if (header.getPlacement().getHome() != group.getHome()) {
             return false;
         }
-        LastCopy lastCopy = LastCopy.findCandidate(localShard.getJurisdiction().name(), header, records);
+        String jurisdiction = localShard.getJurisdiction().name();
+        LastCopy lastCopy = LastCopy.findCandidate(jurisdiction, header, records);
         if (lastCopy == null) {
             return false;
         }
         ForeignRecord lostHome = lastCopy.findLostHome();
         if (lostHome == null) {
-            return complete.hasUnreconciledLoss(digest)
+            return losses.stream().anyMatch(loss -> !lastCopy.hasArrivalAfterLoss(jurisdiction, loss))
                     || complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
         }
         border.sendToReplicas(
