@@ -612,7 +612,9 @@ final class Reconciliation {
             return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
-        if ((wasErased || isErasureSuperseded) && !hint.isEmpty()) {
+        if ((wasErased || isErasureSuperseded)
+                && !hint.isEmpty()
+                && !complete.getErasingJurisdictions(digest).contains(hint)) {
             LOG.warn(
                     "{}: erased customer {} is in the restored data of {}; erase it again, unless its id was created again",
                     localShard,

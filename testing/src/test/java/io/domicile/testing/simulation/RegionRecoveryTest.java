@@ -459,23 +459,42 @@ class RegionRecoveryTest {
     @Test
     void reportsErasureOfCustomerWhomAnotherJurisdictionRestored() {
         FaultScript.run(script -> {
-            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
-            List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, BR);
-            List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
-            script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
-            Runnable endSourceLoss = restoreSnapshots(script, BR, sourceSnapshots, true);
-            Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
-            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
-            operator.erasedDigests.add(script.customer.digest());
+            restoreErasedCustomerAbroad(script);
 
-            operator.start();
-            script.recoverJurisdiction(BR, endSourceLoss);
-            endDestinationLoss.run();
-
-            assertThat(operator.listReports())
+            assertThat(script.cluster.getRecoveryOperator(US).listReports())
                     .flatMap(report -> report.status().getRecovery().getUnrepeatedErasuresList())
                     .containsOnly(script.customer.digest().toString());
         });
+    }
+
+    @Test
+    void omitsErasureThatAnotherJurisdictionHasRepeated() {
+        FaultScript.run(script -> {
+            restoreErasedCustomerAbroad(script);
+            ForgottenMoveRecoveryTest.checkErasureFinishes(script, BR);
+
+            script.recoverJurisdiction(US, restoreSnapshots(script, US, takeSnapshots(script, US), true));
+
+            assertThat(script.cluster.getRecoveryOperator(US).listReports())
+                    .flatMap(report -> report.status().getRecovery().getUnrepeatedErasuresList())
+                    .isEmpty();
+        });
+    }
+
+    /** Recovers br and us to before the move to us, whose operator has evidence of an erasure there. */
+    private static void restoreErasedCustomerAbroad(FaultScript script) {
+        script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+        List<SimulatedDisk.Snapshot> sourceSnapshots = takeSnapshots(script, BR);
+        List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
+        script.waitForMove(script.startMove(BR, US), MoveState.MOVE_STATE_DONE);
+        Runnable endSourceLoss = restoreSnapshots(script, BR, sourceSnapshots, true);
+        Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
+        RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+        operator.erasedDigests.add(script.customer.digest());
+
+        operator.start();
+        script.recoverJurisdiction(BR, endSourceLoss);
+        endDestinationLoss.run();
     }
 
     /** No other jurisdiction knows the customer, as after a restore of the one that erased it. */
