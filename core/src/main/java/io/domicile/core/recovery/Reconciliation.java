@@ -450,9 +450,13 @@ final class Reconciliation {
         Set<String> erasingJurisdictions = complete.getErasingJurisdictions(digest);
         return (placement.getErased()
                         || placement.getErasingJurisdictionsCount() > 0
-                        || !erasingJurisdictions.isEmpty())
+                        || !erasingJurisdictions.isEmpty()
+                        || complete.getErasures().foreign().contains(digest))
                 && complete.getRecords(digest).stream()
-                        .max(Comparator.comparingInt(record -> record.location().attempt()))
+                        // The source's hint has the same attempt as the home.
+                        .max(Comparator.<ForeignRecord>comparingInt(
+                                        record -> record.location().attempt())
+                                .thenComparing(ForeignRecord::isServingHome))
                         .filter(newest -> newest.isServingHome()
                                 && newest.isResident()
                                 && newest.location().attempt() > placement.getAttempt()

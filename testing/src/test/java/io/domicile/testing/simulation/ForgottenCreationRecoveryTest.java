@@ -204,6 +204,39 @@ class ForgottenCreationRecoveryTest {
     }
 
     @Test
+    void newCustomerThatHasMovedSupersedesRestoredErasure() {
+        runScript((script, older) -> {
+            moveCustomer(script, US, BR);
+            checkErasureFinishes(script, BR);
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            recoverBackups(script, newer.get(BR));
+            recoverBackups(script, takeBackups(script).get(US));
+
+            assertThat(script.call(US, script.createGet("key")).hasTransaction())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void concurrentRecoveryCopiesNoSupersededErasureNotice() {
+        runScript((script, older) -> {
+            moveCustomer(script, US, EU);
+            checkErasureFinishes(script, EU);
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+
+            recoverBackups(script, newer.get(US), takeBackups(script).get(BR));
+            recoverBackups(script, takeBackups(script).get(EU));
+
+            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
+                    .isTrue();
+        });
+    }
+
+    @Test
     @ExpectedToFail(
             value = "An erasure does not say which creation it follows",
             withExceptions = KnownBugException.class)
