@@ -1,0 +1,111 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.BR;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static io.domicile.testing.simulation.ForgottenMoveRecoveryTest.checkErasureFinishes;
+import static io.domicile.testing.simulation.ForgottenMoveRecoveryTest.recoverBackups;
+import static io.domicile.testing.simulation.ForgottenMoveRecoveryTest.takeBackups;
+import static io.domicile.testing.simulation.RegionRecoveryTest.getFailureCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.host.Network.BorderLane;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.ErasureNotice;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A customer is created after a recovery, and a later recovery finds an erasure of its id abroad, but no move. */
+class RecreatedCustomerRecoveryTest {
+    @Test
+    @ExpectedToFail(
+            value = "An erasure does not say which creation it follows",
+            withExceptions = KnownBugException.class)
+    void keepsCustomerWhoseIdHasNoticeOfEarlierErasure() {
+        runScript((script, _) -> {
+            sendErasureNotice(script);
+
+            recoverBackups(script, takeBackups(script).get(EU));
+
+            KnownBugException.throwIf(
+                    getFailureCode(script, EU) == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
+                    "the recovery has erased the new customer");
+            assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    @Test
+    void repeatsLaterErasureThatOnlyNoticeShows() {
+        runScript((script, _) -> checkLaterErasureIsRepeated(script));
+    }
+
+    @Test
+    void repeatsLaterErasureOfIdThatHasEarlierNotice() {
+        runScript((script, _) -> {
+            sendErasureNotice(script);
+            checkLaterErasureIsRepeated(script);
+        });
+    }
+
+    @Test
+    void repeatsErasureThatRecoveryWithLowerIncarnationHasStored() {
+        runScript((script, older) -> {
+            for (int index = 0; index < 3; index++) {
+                recoverBackups(script, takeBackups(script).get(EU));
+            }
+            Backup newer = takeBackups(script).get(EU);
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            checkErasureFinishes(script, US);
+            script.cluster.getRecoveryOperator(US).erasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+            recoverBackups(script, older.toArray(Backup[]::new));
+
+            recoverBackups(script, newer);
+
+            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    private static void checkLaterErasureIsRepeated(FaultScript script) {
+        List<Backup> newer = takeBackups(script);
+        script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        checkErasureFinishes(script, US);
+
+        recoverBackups(script, newer.get(EU), newer.get(US));
+
+        assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+    }
+
+    /** Leaves br in the state in which version 0.2.0 let eu create an id again. This version refuses that creation. */
+    private static void sendErasureNotice(FaultScript script) {
+        SimulatedNode sender = script.getNode(US, 0);
+        BorderMessage notice = BorderMessage.newBuilder()
+                .setDigestHigh(script.customer.digest().high())
+                .setDigestLow(script.customer.digest().low())
+                .setOriginNodeId(sender.nodeId)
+                .setSenderIncarnation(
+                        sender.findShard(0).getStatus().getRecovery().getIncarnation())
+                .setErasureNotice(ErasureNotice.getDefaultInstance())
+                .build();
+        for (SimulatedNode witness : script.cluster.listNodes(BR)) {
+            sender.findShard(0).sendBorderFrame(witness.nodeId, BorderLane.CONTROL, notice.toByteString());
+        }
+        script.runForMillis(2_000);
+    }
+
+    private static void runScript(BiConsumer<FaultScript, List<Backup>> steps) {
+        FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), ShardSettings.DEFAULT, script -> {
+            List<Backup> older = takeBackups(script);
+            recoverBackups(script, older.get(EU), older.get(US));
+            assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
+            script.write(EU, "key", "new");
+            steps.accept(script, older);
+        });
+    }
+}
