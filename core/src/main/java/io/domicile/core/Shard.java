@@ -73,6 +73,10 @@ public final class Shard {
             components.peers.getAll().forEach(Peer::markDiskRecordOutdated);
         }
         components.counters.count(Counter.DAMAGED_DISKS, damaged ? 1 : 0);
+        if (storeDamaged) {
+            // The logged time also covers writes that only the store had.
+            components.incarnations.setNewestWriteMillis(0, List.of());
+        }
         boolean storeIncomplete = storeDamaged || (startsUntrusted && !components.storeCommits.coversLogStart());
         components.partitions.getGroups().forEach(group -> group.start(untrusted, storeIncomplete));
         // It follows the records by which the groups remember an incomplete store.

@@ -23,6 +23,9 @@ public final class MarkedCustomers {
     }
 
     public void observePlacement(Digest digest, Placement previous, Placement placement) {
+        if (digest.isCatalog()) {
+            return;
+        }
         if (placement.getHasGap()) {
             rolledBackCustomers.remove(digest.toString());
             addCustomer(customersWithGaps, digest, "has lost earlier writes and kept later ones; restore or erase it");

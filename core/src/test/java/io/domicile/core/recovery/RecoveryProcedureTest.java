@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryProcedureTest {
-    private static final Topology TOPOLOGY = new Topology(
+    static final Topology TOPOLOGY = new Topology(
             "test",
             1,
             1,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ClockRanges;
 import io.domicile.protocol.wire.GroupStatus;
@@ -121,6 +122,29 @@ class StoreBehindLogTest {
             restartAndRequireTrust(script, node);
             script.waitUntilSettled();
             assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    void survivorWithOlderStoreStatesNoTimeOfNewestWrite() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            SimulatedNode survivor = script.getNode(EU, 0);
+            writeAndCheckpoint(script, "old");
+            Snapshot earlier = takeSnapshot(survivor);
+            writeAndCheckpoint(script, "new");
+
+            script.cluster.monitor.acceptDataLoss(EU);
+            restoreSnapshot(survivor, takeSnapshot(survivor).replaceFiles(STORE_FILES, earlier));
+            for (SimulatedNode node : List.of(script.getNode(EU, 1), script.getNode(EU, 2))) {
+                node.holdDown(true);
+                node.replaceDevice(true);
+            }
+            script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            script.runForMillis(3_000);
+
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
+            assertThat(RecoveryProcedure.findNewestWriteTime(operator.getTopology(), operator.listReports()))
+                    .isEmpty();
         });
     }
 
