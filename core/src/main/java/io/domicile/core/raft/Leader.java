@@ -62,6 +62,7 @@ public final class Leader {
     private boolean announceCommit;
     private boolean steppedDown;
     private boolean wasStorageStalled;
+    private long stallStepDownMillis = Long.MIN_VALUE;
     private boolean blockedByStall;
 
     /** A quorum has entries that the state machine was too backlogged to apply. */
@@ -344,6 +345,10 @@ public final class Leader {
             listener.countEvent(RaftEvent.DISK_STALL);
         }
         wasStorageStalled = isStorageStalled;
+        if (isStorageStalled && needsStalledVoter()) {
+            // A follower can reach a returning voter before this leader learns that the voter is recovering.
+            stallStepDownMillis = nowMillis + COMMIT_TIMEOUT_MILLIS;
+        }
         blockedByStall = needsStalledFollower()
                 || ((isStorageStalled || nowMillis - lastProgressMillis >= COMMIT_TIMEOUT_MILLIS)
                         && needsStalledVoter());
@@ -356,7 +361,7 @@ public final class Leader {
         if (lease.isQuorumLost()) {
             listener.countEvent(RaftEvent.QUORUM_LOSS);
             transitions.stepDown();
-        } else if (isStorageStalled && !needsStalledVoter()) {
+        } else if (isStorageStalled && nowMillis >= stallStepDownMillis) {
             transitions.stepDownAndPostponeCampaign(CAMPAIGN_BACKOFF_MILLIS);
         } else if (!isIdle
                 && commitTimer.isExpired(nowMillis, replicators.computeMaximum(Replicator::getBacklogMillis))
@@ -408,6 +413,10 @@ public final class Leader {
 
     /** Returns whether every election needs this replica's vote, while its log is stalled or no other voter is healthy. */
     private boolean needsStalledVoter() {
+        if ((state.isStorageStalled() || needsStalledFollower())
+                && Quorums.computeQuorumValue(state.getMembership(), this::countSuccessorVote) == 0) {
+            return true;
+        }
         boolean hasHealthyVoter = false;
         for (Replicator replicator : replicators.getAll()) {
             if (Quorums.isVoter(state.getMembership(), replicator.getReplica().id())) {
@@ -420,7 +429,13 @@ public final class Leader {
         return state.isStorageStalled() || !hasHealthyVoter;
     }
 
-    /** Returns whether a follower reports a stall, and the reachable voters without one are no quorum. */
+    /** Excludes this leader and each recovering voter, which a follower's {@code needs_leader_for_quorum} counts as a vote. */
+    private long countSuccessorVote(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        return replicaId == identity.getReplicaId() || (replicator != null && replicator.mayBeRecovering()) ? 0 : 1;
+    }
+
+    /** Returns whether a follower reports a stall, and the reachable, trusted voters without one are no quorum. */
     private boolean needsStalledFollower() {
         for (Replicator replicator : replicators.getAll()) {
             if (replicator.hasStalledWrites()) {
@@ -433,7 +448,7 @@ public final class Leader {
     private long countWritableReplica(int replicaId) {
         Replicator replicator = replicators.findReplicator(replicaId);
         if (replicator != null) {
-            return replicator.isReachable() && !replicator.hasStalledWrites() ? 1 : 0;
+            return replicator.isReachable() && !replicator.hasStalledWrites() && !replicator.mayBeRecovering() ? 1 : 0;
         }
         return replicaId == identity.getReplicaId() ? 1 : 0;
     }

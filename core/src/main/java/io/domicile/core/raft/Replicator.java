@@ -94,6 +94,7 @@ final class Replicator {
     private boolean warmingUp;
     private boolean returning;
     private boolean needsLeaderForQuorum;
+    private boolean recovering;
 
     /** By how much the follower's appends, and again its syncs, may be late without delaying a commit. */
     private int slackMillis;
@@ -254,6 +255,11 @@ final class Replicator {
         return transport.isReachable(replica) && !needsLeaderForQuorum;
     }
 
+    /** Returns whether the follower is reachable, but has not shown by supporting a claim that its disk is trusted. */
+    boolean mayBeRecovering() {
+        return recovering && transport.isReachable(replica);
+    }
+
     boolean isHealthy() {
         return transport.isHealthy(replica);
     }
@@ -286,6 +292,7 @@ final class Replicator {
         returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
         needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();
+        recovering = !reply.getSupported();
         appliedIndex = reply.getAppliedIndex();
         needsRedundantIndex = reply.getNeedsRedundantIndex();
         healthySinceMillis =
@@ -329,6 +336,8 @@ final class Replicator {
     }
 
     void tick() {
+        // A returning follower may have lost its disk, and answers no claim until its session is settled.
+        recovering |= !transport.isReachable(replica);
         long nowMillis = clock.getNowMillis();
         if (nowMillis >= nextSampleMillis) {
             caughtUp = transport.isReachable(replica) && quorumIndex >= sampledLastIndex;

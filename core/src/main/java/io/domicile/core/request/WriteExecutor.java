@@ -373,6 +373,9 @@ final class WriteExecutor {
                 responses.markResidence(customer.getPlacement());
                 return Failures.createUnavailable("too few replicas can write to their disks");
             }
+        } else if (health.hasStalledWrites() && isReplay(customer, request) && !customer.wasLastReadPending()) {
+            // A committed result is sent at once, so it adds nothing to this shard's backlog.
+            return null;
         }
         if (customer.countGroupProposals() >= settings.maxPendingRequests()
                 || customer.getLeader().getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
@@ -29,13 +30,7 @@ class StalledQuorumTest {
             } else {
                 delaySyncs(script, 2, STALL_MILLIS);
             }
-            delaySyncs(script, 1, STALL_MILLIS);
-            script.startUnrecordedCall(script.neighbors
-                    .getLast()
-                    .createRequest()
-                    .setRehome(Rehome.newBuilder().setPinned(true))
-                    .build());
-            script.runForMillis(5_000);
+            stallFollowerInAnotherGroup(script);
 
             Response refusal = script.call(EU, script.createPut("key", "refused"));
             assertThat(refusal.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
@@ -109,6 +104,57 @@ class StalledQuorumTest {
             endStall(script);
             assertThat(script.getHealth().acceptsWrites()).isTrue();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void recoveringVoterDoesNotDeposeTheOnlyPossibleLeader(int stalledRegion) {
+        FaultScript.run(script -> {
+            stopThirdRegion(script);
+            startStalledWrite(script, stalledRegion, script.createPut("other", "value"));
+            long groupCount = script.countLedGroups(script.getNode(EU, 0));
+            startThirdRegionOnEmptyDisk(script);
+
+            assertThat(script.countLedGroups(script.getNode(EU, 0))).isEqualTo(groupCount);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+
+            endStall(script);
+            script.waitUntilSettled();
+            script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
+    void idleGroupRefusesWritesWithOneStalledAndOneRecoveringFollower() {
+        FaultScript.runWithNeighbors(2, ShardSettings.DEFAULT, script -> {
+            stopThirdRegion(script);
+            stallFollowerInAnotherGroup(script);
+            startThirdRegionOnEmptyDisk(script);
+
+            Response refusal = script.call(EU, script.createPut("key", "refused"));
+            assertThat(refusal.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+
+            endStall(script);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    private static void stallFollowerInAnotherGroup(FaultScript script) {
+        delaySyncs(script, 1, STALL_MILLIS);
+        script.startUnrecordedCall(script.neighbors
+                .getLast()
+                .createRequest()
+                .setRehome(Rehome.newBuilder().setPinned(true))
+                .build());
+        script.runForMillis(5_000);
+    }
+
+    private static void startThirdRegionOnEmptyDisk(FaultScript script) {
+        SimulatedNode node = script.getNode(EU, 2);
+        node.replaceDevice(false);
+        node.release();
+        script.runForMillis(15_000);
+        assertThat(script.listGroups(node)).isNotEmpty().allMatch(GroupStatus::getRecovering);
     }
 
     private static Request createKeyedPut(FaultScript script, String value) {

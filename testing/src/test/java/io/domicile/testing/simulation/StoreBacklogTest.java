@@ -3,7 +3,10 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +111,30 @@ class StoreBacklogTest {
             delayCheckpoints(follower, Duration.ZERO);
             script.runForMillis(60_000);
             script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
+    void backloggedLeaderReplaysCommittedResultAndRefusesNewWrite() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            Request write = script.createPut("key", "committed").toBuilder()
+                    .setIdempotencyKey(ByteString.copyFromUtf8("committed"))
+                    .build();
+            long version = script.call(EU, write).getTransaction().getVersion();
+            script.getNode(EU, 2).holdDown(true);
+            script.runForMillis(3_000);
+            delayCheckpoints(home, Duration.ofSeconds(60));
+            writeUntilBacklogged(script, home);
+            script.runForMillis(5_000);
+
+            assertThat(script.call(EU, write).getTransaction().getVersion())
+                    .isPositive()
+                    .isEqualTo(version);
+            assertThat(script.call(EU, script.createPut("key", "refused"))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_OVERLOADED);
         });
     }
 
