@@ -23,4 +23,4 @@ in one run each with a copy, the original disk, an old `cluster.json`, and two f
 
 **Open.** If the discarded history has a higher number from 0.3.0, or the same number and a later clock, its disk stops the nodes of the
 present one: `RepeatedIncarnationTest.rejectsDiskOfDiscardedHistoryWithHigherIncarnation`. Clients and other jurisdictions still compare
-only numbers.
+only numbers. Healthy nodes also [adopt the discarded map](bug-discarded-map-removes-healthy-nodes.md).

@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.ForgottenMoveRecoveryTest.takeBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
@@ -49,6 +50,38 @@ class RepeatedIncarnationTest {
                     replacedNodes.contains("eu-1-0") || replacedNodes.contains("eu-2-0"),
                     "a node of the present history has stopped");
             assertThat(replacedNodes).containsExactly("eu-3-0");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Maps have no recovery id", withExceptions = KnownBugException.class)
+    void ignoresMapOfDiscardedHistoryWithSameIncarnation() {
+        FaultScript.run(script -> {
+            DiscardedHistory discarded = discardRecoveries(script, 1);
+            discarded.endLoss().run();
+            SimulatedNode healthy = script.getNode(EU, 0);
+            SimulatedNode restored = script.getNode(EU, 2);
+            // Both recoveries have published this map, so an edit in the discarded history has the next version.
+            Topology recovered = healthy.getDevice().topology;
+            restored.holdDown(true);
+            restored.getDevice()
+                    .disk
+                    .restoreSnapshot(discarded.backup().snapshots().get(2));
+            restored.getDevice().topology =
+                    recovered.withJurisdiction(MapEdits.drainNode(recovered, healthy.machine.name));
+            restored.markUntrusted();
+            restored.release();
+            script.waitUntil(() -> restored.getAgent() != null);
+
+            // A server exchanges maps at its start, but a simulated node only after a random delay.
+            restored.getAgent().exchangeMapsWith(healthy);
+            script.runForMillis(1_000);
+
+            KnownBugException.throwIf(
+                    healthy.getDevice().topology.getNode(healthy.nodeId).state() == Topology.NodeState.DRAINING,
+                    "a node of the present history has stored the discarded map");
+            script.waitUntil(() -> !listReplacedNodes(script).isEmpty());
+            assertThat(listReplacedNodes(script)).containsExactly("eu-3-0");
         });
     }
 

@@ -97,8 +97,11 @@ final class SimulatedAgent implements CatalogHost {
 
     private void exchangeMaps() {
         scheduleTask(random.nextInt(plan.maxSpreadMillis()), this::exchangeMaps);
-        SimulatedNode other =
-                cluster.getNode(drawElement(random, topology.listNodes()).id());
+        exchangeMapsWith(
+                cluster.getNode(drawElement(random, topology.listNodes()).id()));
+    }
+
+    void exchangeMapsWith(SimulatedNode other) {
         sendMaps(other, otherAgent -> otherAgent.sendMaps(node, unused -> {}));
     }
 
