@@ -7,8 +7,9 @@ copies at the same time. A later recovery of eu erased the new customer (2 of 4 
 
 **Cause.** us dropped its notice, but br had read it before. br stored it, because only its own header and foreign tombstones could count as superseded.
 
-**Fix.** A notice from another witness counts too.
+**Fix.** A notice from another witness counts too. That alone passed the first test, but 9 of 24 customers were still erased on real processes:
+a home lists a customer who never moved only if the query names it. So the query now also names the digests of such notices.
 
-**Test.** `ForgottenCreationRecoveryTest.concurrentRecoveryCopiesNoSupersededErasureNotice`.
+**Tests.** In `ForgottenCreationRecoveryTest`: `concurrentRecoveryCopiesNoSupersededErasureNotice` and `recoveryWithoutHeaderCopiesNoSupersededErasureNotice`.
 
-**Cost.** None.
+**Cost.** After a recovery abroad, a page with erasures that this jurisdiction does not know is queried twice.

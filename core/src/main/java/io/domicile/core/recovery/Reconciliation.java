@@ -303,7 +303,7 @@ final class Reconciliation {
         Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
         boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
         earlierUnclaimedArrivals = unclaimedArrivals;
-        boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(complete));
+        boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(first, complete));
         if (!isConfirmed || hasUnqueriedDigests) {
             return;
         }
@@ -350,8 +350,9 @@ final class Reconciliation {
     }
 
     /** Lists the customers whom a recovered jurisdiction may serve without having listed them. */
-    private List<Digest> listUnqueriedDigests(InventoryPage complete) {
-        return complete.listDigests().stream()
+    private List<Digest> listUnqueriedDigests(Digest first, InventoryPage complete) {
+        Set<Digest> erasedDigests = complete.getErasures().foreign().subSet(first, true, complete.getLast(), true);
+        return Stream.concat(complete.listDigests().stream(), erasedDigests.stream())
                 .filter(digest -> !complete.hasQueriedDigest(digest))
                 .filter(digest -> {
                     List<ForeignRecord> records = complete.getRecords(digest);

@@ -237,6 +237,32 @@ class ForgottenCreationRecoveryTest {
     }
 
     @Test
+    void recoveryWithoutHeaderCopiesNoSupersededErasureNotice() {
+        FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), ShardSettings.DEFAULT, script -> {
+            List<Backup> older = takeBackups(script);
+            createCustomer(script, "old");
+            checkErasureFinishes(script, EU);
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+            Backup complete = takeBackups(script).get(BR);
+            Runnable endLoss = RegionRecoveryTest.restoreSnapshots(
+                    script, US, newer.get(US).snapshots(), true);
+            script.waitUntil(
+                    () -> script.listGroups(script.getNode(US, 0)).stream().anyMatch(GroupStatus::getReconciling));
+            // us cannot drop its notice without the inventory of eu, so br reads it first.
+            script.cutLinks((from, to) -> from.jurisdiction == EU && to.jurisdiction == US);
+            script.cluster.environment.events.scheduleMillis(15_000, script::healLinks);
+
+            recoverBackups(script, complete);
+            script.recoverJurisdiction(US, endLoss);
+            recoverBackups(script, takeBackups(script).get(EU));
+
+            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
+                    .isTrue();
+        });
+    }
+
+    @Test
     @ExpectedToFail(
             value = "An erasure does not say which creation it follows",
             withExceptions = KnownBugException.class)
