@@ -26,7 +26,8 @@ records. A learner, or a replica in a joint membership, defers its own cutovers 
 A destination's abort follows its source's committed decision, and a first chunk replaces only a copy that its source has given up. The
 grant of a claim has no records to clear.
 
-**Test.** `UncommittedCutoverRecoveryTest`. Its two tests with an abort failed before the fix. No test covers the learner or the wait for the sync.
+**Test.** `UncommittedCutoverRecoveryTest`. Its two tests with an abort failed before the fix. No test covers a learner that loses the election, or the wait
+for the sync. The fix missed [a learner that wins](bug-recovery-by-learner-applies-discarded-cutover.md).
 
 **Cost.** The first leader reads its uncommitted entries once more. If only one disk has a committed cutover, its records stay until the
 reconciliation, and the node logs that it closes a gap.

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Trust;
+import io.domicile.protocol.wire.VoteRequest;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -366,13 +367,28 @@ public final class RaftGroup implements EntryReader {
     /** Processes a message other than an append or its reply. */
     public void receiveMessage(Replica from, PeerMessage message) {
         switch (message.getBodyCase()) {
-            case VOTE_REQUEST -> election.receiveVoteRequest(from, message.getVoteRequest(), leader != null);
+            case VOTE_REQUEST -> receiveVoteRequest(from, message.getVoteRequest());
             case VOTE_REPLY -> election.receiveVoteReply(from, message.getVoteReply());
             case TIMEOUT_NOW -> election.receiveTimeoutNow(message.getTimeoutNow());
             case TERM_QUERY -> recovery.receiveTermQuery(from);
             case TERM_REPLY -> recovery.receiveTermReply(from, message.getTermReply());
             default -> throw new IllegalArgumentException(message.getBodyCase() + " is not a Raft message");
         }
+    }
+
+    /** A voter and a candidate that is no voter are no quorum, so an entry in both logs may never have been committed. */
+    private void receiveVoteRequest(Replica candidate, VoteRequest request) {
+        GroupRestart restart = members.findRestart();
+        Membership membership = state.getMembership();
+        if (!request.getPreVote()
+                && restart != null
+                && restart.isUnfinished(membership)
+                && !membership.getReconciling()
+                && !Quorums.isVoter(membership, candidate.id())) {
+            // Precedes the vote, whose reply then waits until the replaced entries are durable.
+            stateMachine.prepareForcedCommit();
+        }
+        election.receiveVoteRequest(candidate, request, leader != null);
     }
 
     /** Answers a claim that {@link Leader#addClaim} put into the heartbeat of {@code round}. */

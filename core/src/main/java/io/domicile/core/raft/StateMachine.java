@@ -48,7 +48,7 @@ public interface StateMachine {
     /** Returns an index from {@code firstIndex} on whose entry was provably never committed, or {@link Long#MAX_VALUE}. */
     long findDiscardedIndex(long firstIndex);
 
-    /** Is told that the first leader of a recovery is about to commit its log. It may call {@link RaftGroup#replaceEntry}. */
+    /** Is told that a recovery may commit this log without a quorum that has logged it. It may call {@link RaftGroup#replaceEntry}. */
     default void prepareForcedCommit() {}
 
     /** Starts to copy the state of {@code leader}, whose log lacks needed entries. It ends in {@link RaftGroup#raiseBase}. */

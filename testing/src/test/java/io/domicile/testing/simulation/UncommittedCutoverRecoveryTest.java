@@ -4,6 +4,8 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.GroupStatus;
@@ -14,6 +16,8 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored log ends with the cutover of a move, and does not show whether that was committed. */
 class UncommittedCutoverRecoveryTest {
@@ -55,6 +59,54 @@ class UncommittedCutoverRecoveryTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsCustomerIfRecoveryElectsLearner(int learnerRegion) {
+        FaultScript.run(script -> {
+            SimulatedNode voter = script.getNode(EU, 0);
+            Machine spare = script.cluster.listSpares(EU).stream()
+                    .filter(machine -> machine.region == learnerRegion)
+                    .findFirst()
+                    .orElseThrow();
+            NodeAddress address = new NodeAddress(spare.name, spare.name, 1, 2, 3);
+            String drainedName = script.getNode(EU, learnerRegion).machine.name;
+            MapEditor editor = new MapEditor(script.cluster, EU);
+            editor.addEdit(
+                    "add a node", false, (map, _) -> MapEdits.addNode(map, "eu-" + (learnerRegion + 1), address));
+            script.waitUntil(() -> editor.findPendingEdit() == null);
+            SimulatedNode learner = script.cluster.getNode(spare);
+            editor.addEdit("drain a node", false, (map, _) -> MapEdits.drainNode(map, drainedName));
+            int partition = getGroup(script, voter).getPartition();
+            script.waitUntil(() -> script.listGroups(learner).stream()
+                    .anyMatch(group ->
+                            group.getPartition() == partition && group.getHome() == 0 && group.getLastIndex() > 0));
+            // Delays the promotion of the learner until after the cutover.
+            script.cutLinks((from, to) -> from == learner.machine && to == voter.machine);
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(80);
+            script.healLinks();
+            isolateDuringCutover(script, List.of(voter, learner));
+            abortMoveAtSuccessor(script, attempt);
+            Runnable endLoss = replaceOtherDisks(script);
+
+            // A candidate needs the votes of all participants, so the voter cannot win.
+            script.cutLinks((from, to) -> from == voter.machine && to == script.getNode(EU, 2).machine);
+            script.cluster.getRecoveryOperator(EU).start();
+            script.waitUntil(() -> learner.isRunning()
+                    && script.listGroups(learner).stream()
+                            .anyMatch(group -> group.getPartition() == partition
+                                    && group.getHome() == 0
+                                    && group.getReconciling()));
+            assertThat(getGroup(script, learner).getLeading()).isTrue();
+            script.healLinks();
+            script.waitUntilSettled();
+            script.runForMillis(RecoveryOperator.POLL_MILLIS);
+            endLoss.run();
+
+            requireRecordOnEveryReplica(script);
+        });
+    }
+
     /** No loss is accepted, so the simulator also requires that every replica applies the original cutover. */
     @Test
     void appliesCutoverThatQuorumHasLogged() {
@@ -74,19 +126,27 @@ class UncommittedCutoverRecoveryTest {
         });
     }
 
-    /** Leaves the leader down and the border cut. Returns the attempt of the move. */
+    /** Returns the attempt of the move. */
     private static int logUncommittedCutover(FaultScript script) {
-        SimulatedNode survivor = script.getNode(EU, 0);
         int attempt = script.startMove(EU, US);
+        isolateDuringCutover(script, List.of(script.getNode(EU, 0)));
+        return attempt;
+    }
+
+    /** Leaves {@code survivors}, of which the first is the leader, down and the border cut. */
+    private static void isolateDuringCutover(FaultScript script, List<SimulatedNode> survivors) {
+        List<Machine> machines = survivors.stream().map(node -> node.machine).toList();
         waitForDestination(script, Residence.RESIDENCE_PREPARED);
-        long lastIndex = getGroup(script, survivor).getLastIndex();
-        script.cutLinks((from, to) ->
-                from.jurisdiction == to.jurisdiction && (from == survivor.machine || to == survivor.machine));
-        script.waitUntil(() -> getGroup(script, survivor).getLastIndex() > lastIndex);
+        long lastIndex = getGroup(script, survivors.getFirst()).getLastIndex();
+        script.cutLinks(
+                (from, to) -> from.jurisdiction == to.jurisdiction && machines.contains(from) != machines.contains(to));
+        script.waitUntil(() ->
+                survivors.stream().allMatch(node -> getGroup(script, node).getLastIndex() > lastIndex));
         script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
         script.runForMillis(100);
-        survivor.holdDown(false);
-        return attempt;
+        assertThat(survivors)
+                .allMatch(node -> getGroup(script, node).getMembership().getVersion() == 1);
+        survivors.forEach(node -> node.holdDown(false));
     }
 
     private static void abortMoveAtSuccessor(FaultScript script, int attempt) {
