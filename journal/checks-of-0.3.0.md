@@ -12,6 +12,8 @@ has a `bug-` file. [The promise check](promise-check.md) has the checks of earli
 | `eae34b58` | 181,407 | 14 recoveries of jurisdictions, 10 of them in pairs, under moves and erasures; 40 other faults | The key of a request that joined a move was not replayed. The checker found 80 of 80 planted violations, before two of its rules were relaxed after false reports. |
 | `6fa9b7b9` | 220,695 | 23 faults | No violation. The checker found 18 of 18 planted kinds. |
 | `6fa9b7b9` | 103,533 | 16 recoveries of two or three jurisdictions; `region replace` and `node remove --dead` twice each | A claimed customer could not be located. One key was not replayed after its records were lost; the recorder now skips such keys. |
+| `fc4a5db3` | 914,000 | About 180 faults and 56 recoveries, also during traffic and with two shards | Three bugs, all in recoveries that lose data. The checker found 40 of 40 planted kinds, after two plants were corrected. |
+| `6dd60db4` | 63,818 in the phase with losses | The same harness, one run | One customer had a repeated version, which is [an open bug](bug-recovery-repeats-version-of-discarded-write.md). |
 
 All but the first cover durability, one home and one history per customer, transactions, idempotency keys, epochs, moves, receipts,
 and the files' contents while no move is open. **They do not cover** these promises:
@@ -19,7 +21,7 @@ and the files' contents while no move is open. **They do not cover** these promi
 - Damaged, failing or full disks, power cuts, block-level rollbacks, gaps and `customer restore`.
 - Wrong or suspended clocks, and the expiry of keys.
 - Contents in traffic, logs or heaps, and in files at the moment of `done`.
-- Drains, and a recovery during traffic, from copies of mixed ages or with several shards.
+- Except in the last two: drains, and a recovery during traffic or with several shards. In none: copies of mixed ages.
 - Latency, takeover time, overload, memory bounds and slow links.
 - Roles, certificates, audit logs, metrics, upgrades, `import`, `export` and the transfer example.
 
@@ -51,3 +53,16 @@ recovery's table, and seven rows of the tables for stuck moves and drains.
 | `820d1aaf` | The upgrade from 0.2.0 by the changelog, with two shards, 6,849 requests and 84 moves | No violation, and no distrusted disk |
 
 No planted violation validated the checkers of the upgrades. Seen and not explained: on a hung disk with `relatime`, a shard's thread blocked in a read.
+
+## Simulator seeds
+
+Seeds 1 to 100,000 passed at release 0.2.0, with fewer kinds of faults. No commit since has run that many.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `6fa9b7b9` | 301 to 10,300 | None |
+| `fc4a5db3` | 10,301 to 24,300 | [16673](bug-repaired-store-stays-marked.md) and [17704](bug-empty-disk-drops-ordered-plans.md), both fixed |
+| `1107e977` | 24,301 to 30,300 | None |
+| `bc280785` | 30,301 to 34,300 | [31254](bug-recovery-adopts-foreign-abort.md), open |
+
+No independent model has tested `9a5e5319` or `6dd60db4`.
