@@ -1,7 +1,7 @@
 # Independent checks of version 0.3.0
 
 Models that wrote none of the fixes ran these on real processes over loopback, each on 3 to 8 cores of a shared machine. Each find
-has a `bug-` file. [The promise check](promise-check.md) has the checks of earlier versions.
+has a file in `bugs/`. [The promise check](promise-check.md) has the checks of earlier versions.
 
 ## Recorded histories
 
@@ -13,7 +13,7 @@ has a `bug-` file. [The promise check](promise-check.md) has the checks of earli
 | `6fa9b7b9` | 220,695 | 23 faults | No violation. The checker found 18 of 18 planted kinds. |
 | `6fa9b7b9` | 103,533 | 16 recoveries of two or three jurisdictions; `region replace` and `node remove --dead` twice each | A claimed customer could not be located. One key was not replayed after its records were lost; the recorder now skips such keys. |
 | `fc4a5db3` | 914,000 | About 180 faults and 56 recoveries, also during traffic and with two shards | Three bugs, all in recoveries that lose data. The checker found 40 of 40 planted kinds, after two plants were corrected. |
-| `6dd60db4` | 63,818 in the phase with losses | The same harness, one run | One customer had a repeated version, which is [an open bug](bug-recovery-repeats-version-of-discarded-write.md). |
+| `6dd60db4` | 63,818 in the phase with losses | The same harness, one run | One customer had a repeated version, which is [an open bug](bugs/recovery-repeats-version-of-discarded-write.md). |
 
 All but the first cover durability, one home and one history per customer, transactions, idempotency keys, epochs, moves, receipts,
 and the files' contents while no move is open. **They do not cover** these promises:
@@ -61,8 +61,8 @@ Seeds 1 to 100,000 passed at release 0.2.0, with fewer kinds of faults. No commi
 | Commit | Seeds | Failures |
 |---|---|---|
 | `6fa9b7b9` | 301 to 10,300 | None |
-| `fc4a5db3` | 10,301 to 24,300 | [16673](bug-repaired-store-stays-marked.md) and [17704](bug-empty-disk-drops-ordered-plans.md), both fixed |
+| `fc4a5db3` | 10,301 to 24,300 | [16673](bugs/repaired-store-stays-marked.md) and [17704](bugs/empty-disk-drops-ordered-plans.md), both fixed |
 | `1107e977` | 24,301 to 30,300 | None |
-| `bc280785` | 30,301 to 34,300 | [31254](bug-recovery-adopts-foreign-abort.md), open |
+| `bc280785` | 30,301 to 34,300 | [31254](bugs/recovery-adopts-foreign-abort.md), open |
 
 No independent model has tested `9a5e5319` or `6dd60db4`.

@@ -15,11 +15,11 @@ A model examined these suspicions. Unless a test is named, the outcome is from r
 
 | Lead | Journal |
 |---|---|
-| `MapEdits.allocateNodeId` reuses an id | `bug-added-nodes-serve-after-recovery.md` |
-| `Receipts.verifyHolders` | `bug-receipt-from-one-key.md` |
-| `region replace` with the same name; an expired authority | `bug-dead-certificates-work.md` |
-| A `PUT` without `Content-Length` | `bug-put-without-length.md` |
-| `receipt verify --dir` while `authorities` is offline | `bug-receipts-need-offline-authorities.md` |
+| `MapEdits.allocateNodeId` reuses an id | `bugs/added-nodes-serve-after-recovery.md` |
+| `Receipts.verifyHolders` | `bugs/receipt-from-one-key.md` |
+| `region replace` with the same name; an expired authority | `bugs/dead-certificates-work.md` |
+| A `PUT` without `Content-Length` | `bugs/put-without-length.md` |
+| `receipt verify --dir` while `authorities` is offline | `bugs/receipts-need-offline-authorities.md` |
 
 ## Unchanged
 
@@ -28,6 +28,6 @@ A model examined these suspicions. Unless a test is named, the outcome is from r
 - **`Export.changedKeys` grows with the keys that are written during one scan.** A move throttles its writer only after the
   scan, and gives up a silent stream. Exhaustion would take a copy of minutes beside a writer of millions of keys; it was not tried.
 - **`MoveDriver.resume` reads the headers of all unfinished moves of a partition in one step.** That may have sustained the
-  elections in `bug-unfinished-moves-fill-heap.md`. A version that reads them in background steps had no such elections in one
+  elections in `bugs/unfinished-moves-fill-heap.md`. A version that reads them in background steps had no such elections in one
   run, but no leader changed in it either. That proved nothing, so it was dropped. The simulator later confirmed the lead
-  (`bug-move-backlog-sustains-elections.md`).
+  (`bugs/move-backlog-sustains-elections.md`).

@@ -1,6 +1,6 @@
 # Leads on discarded entries
 
-A model that reviewed `bug-discarded-entries-hide-gap.md` and `bug-recovery-executes-cancelled-erasure.md` reported three leads.
+A model that reviewed `bugs/discarded-entries-hide-gap.md` and `bugs/recovery-executes-cancelled-erasure.md` reported three leads.
 
 | Lead | Outcome |
 |---|---|

@@ -56,7 +56,7 @@ so it judged no statement about time.
 | A disk is lost | Held | `recovering` in `node list` |
 | A region is down | Held, except that `status` ignored the catalog's redundancy, and `region replace` called a full node down | |
 | Two regions are down | Held | |
-| Two regions have lost state | Two losses: [the last copy was erased](bug-recovery-erases-last-copy.md), and [a cancelled erasure was executed](bug-recovery-executes-cancelled-erasure.md). One false `done`: a removed node's second disk was forgotten. | Customers that were being moved or damaged; the limits of 1,000 and 50; `--endpoints` |
+| Two regions have lost state | Two losses: [the last copy was erased](bugs/recovery-erases-last-copy.md), and [a cancelled erasure was executed](bugs/recovery-executes-cancelled-erasure.md). One false `done`: a removed node's second disk was forgotten. | Customers that were being moved or damaged; the limits of 1,000 and 50; `--endpoints` |
 | A customer is damaged | Held | The alert, a pipe, an interrupted restore |
 | A customer has a gap | Held, on a new cluster | The refusal to move, idempotency keys, `too_large` |
 | A move is stuck | Held | `other moves`; all drain rows but the first |
