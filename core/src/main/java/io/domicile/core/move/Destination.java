@@ -161,8 +161,11 @@ final class Destination {
                 .setState(MoveState.MOVE_STATE_ABORTING)
                 .setInbound(true)
                 .setDecisionSequence(change.getHeader().getSequence());
+        // recordSource drops the source of an attempt <= settled_attempt unless placement lists its unfinished abort.
+        Moves.putMove(change, placement, move);
         Moves.recordSource(placement, attempt, border.getJurisdiction(message.getOriginNodeId()));
-        customer.propose(Moves.putMove(change, placement, move), committed -> acknowledgeDecision(message, false));
+        change.getHeaderBuilder().setPlacement(placement);
+        customer.propose(change, committed -> acknowledgeDecision(message, false));
     }
 
     static boolean isStaging(Placement placement) {
