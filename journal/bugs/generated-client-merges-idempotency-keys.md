@@ -11,10 +11,11 @@
 Two narrower versions failed, each shown by a model that tested it. The first exempted quoted keys, which merge as well. The second
 refused only three `User-Agent` values. Reactor Netty, Apache's asynchronous client and any program with its own `User-Agent` still lost a payment.
 
-**Open.** Jetty 12 sends a space instead, which is refused with its `User-Agent`. No general fix is possible. Whitespace around a value is not part of it in HTTP,
-so the request equals one with a shorter key. Refusing inner spaces from every caller would break keys such as `order 17`, and leave that case.
+Jetty 12 sends a space instead. At first it was refused only with Jetty's `User-Agent`, and we wrongly concluded that a node cannot see a space at either end
+of a value. Jetty writes `Idempotency-Key: pay- ` as it is, and only Netty trims it. `RequestDecoder` now finds that whitespace in the raw head, and every
+key with a space is refused. A proxy that trims headers hides the outer spaces of a bare key, so the examples quote their keys.
 
-**Cost.** An HTTP program whose keys contain a literal `?`, or with Jetty a space, must change them. The changelog has the step.
+**Cost.** An HTTP program whose keys contain a literal `?` or a space, such as `order 17`, must change them. The changelog has the step.
 
-**Test.** `HttpConnectionTest.refusesAnIdempotencyKeyWithAReplacedCharacter` and `refusesAReplacedCharacterFromAJavaCallerWithACustomUserAgent`.
-`refusesAnIdempotencyKeyWhoseLastCharacterJettyHasReplaced` is expected to fail.
+**Test.** `HttpConnectionTest.refusesAnIdempotencyKeyWithAReplacedCharacter`, `refusesAReplacedCharacterFromAJavaCallerWithACustomUserAgent`,
+`refusesASpaceInAnIdempotencyKeyFromEveryUserAgent` and `refusesAnIdempotencyKeyWhoseLastCharacterJettyHasReplaced`.

@@ -188,7 +188,7 @@ public final class LocalCommand {
                   api() { curl -sS -w '\\n' --cacert %s --cert %s --key %s "$@"; }
                   C=%s/v1/customers/%s:alice
                   api -X PUT $C -d '{"home": "%s"}'
-                  api $C/transactions -H 'Idempotency-Key: payment-1' \\
+                  api $C/transactions -H 'Idempotency-Key: "payment-1"' \\
                     -d '{"operations": [{"op": "add", "key": "balance", "amount": 500}]}'
                   api $C/records/balance
 

@@ -3,7 +3,9 @@ package io.domicile.server.http;
 import static io.domicile.server.http.RequestHead.reportInvalid;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.util.regex.Pattern;
 
 /** Refuses the requests that a known HTTP library has corrupted without telling its caller. */
@@ -13,6 +15,9 @@ final class ClientDefects {
     /** A JSON string that holds an absolute Unix, drive or UNC path. */
     private static final Pattern SERIALIZED_FILE =
             Pattern.compile("\"(?:/|(?:[A-Za-z]:)?\\\\\\\\).*\"", Pattern.DOTALL);
+
+    private static final String KEY_HEADER = "Idempotency-Key";
+    private static final String KEY_LINE_PREFIX = "idempotency-key:";
 
     private ClientDefects() {}
 
@@ -32,10 +37,38 @@ final class ClientDefects {
         }
     }
 
+    /**
+     * Returns whether the line from {@code lineIndex} to {@code lineFeedIndex} is an Idempotency-Key whose value has
+     * whitespace at either end, besides the one space after the colon.
+     */
+    static boolean isPaddedKeyLine(ByteBuf head, int lineIndex, int lineFeedIndex) {
+        int valueIndex = lineIndex + KEY_LINE_PREFIX.length() + 1;
+        if (lineFeedIndex <= valueIndex) {
+            return false;
+        }
+        for (int offset = 0; offset < KEY_LINE_PREFIX.length(); offset++) {
+            if (AsciiString.toLowerCase((char) head.getByte(lineIndex + offset)) != KEY_LINE_PREFIX.charAt(offset)) {
+                return false;
+            }
+        }
+        int endIndex = head.getByte(lineFeedIndex - 1) == '\r' ? lineFeedIndex - 1 : lineFeedIndex;
+        return endIndex > valueIndex
+                && (isWhitespace(head.getByte(valueIndex)) || isWhitespace(head.getByte(endIndex - 1)));
+    }
+
+    /** Replaces a key that the decoder has trimmed by one that {@link #checkIdempotencyKey} refuses for its space. */
+    static void markPaddedKey(HttpHeaders headers) {
+        headers.set(KEY_HEADER, "padded key");
+    }
+
+    static boolean isWhitespace(byte character) {
+        return character == ' ' || character == '\t';
+    }
+
     /** Throws {@code invalid_argument} if the key may have lost characters. */
     static void checkIdempotencyKey(HttpHeaders headers) {
-        String key = headers.get("Idempotency-Key", "");
-        if (key.contains(" ") && headers.get("User-Agent", "").startsWith("Jetty/")) {
+        String key = headers.get(KEY_HEADER, "");
+        if (key.contains(" ")) {
             throw reportInvalid("Idempotency-Key contains a space, which Jetty sends for a non-ASCII character;"
                     + " use an ASCII key without spaces");
         }

@@ -43,6 +43,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private boolean isDiscarding;
     private boolean isInBody;
     private boolean hasFoldedLine;
+    private boolean hasPaddedKey;
 
     /** The array into which the superclass copies each line. It must not keep a request's ids and keys. */
     private byte[] lineBuffer = {};
@@ -97,7 +98,7 @@ final class RequestDecoder extends HttpRequestDecoder {
         } else if (!isPaused) {
             int startIndex = input.readerIndex();
             super.decode(context, input, output);
-            refuseFoldedLines(input, startIndex, output);
+            checkRawHead(input, startIndex, output);
             Arrays.fill(lineBuffer, (byte) 0);
             isPaused = !output.isEmpty() && output.getLast() instanceof LastHttpContent;
         }
@@ -107,14 +108,19 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
 
     /**
-     * The superclass appends a line that starts with whitespace to the previous header, which would hide a condition. It
-     * consumes a head in whole lines, and no byte of the body in the same call.
+     * The superclass appends a line that starts with whitespace to the previous header, which would hide a condition, and it
+     * trims values, which would merge idempotency keys. It consumes a head in whole lines, and no byte of the body in the same call.
      */
-    private void refuseFoldedLines(ByteBuf input, int startIndex, List<Object> output) {
+    private void checkRawHead(ByteBuf input, int startIndex, List<Object> output) {
         byte previous = '\n';
+        int lineIndex = startIndex;
         for (int index = startIndex; !isInBody && index < input.readerIndex(); index++) {
             byte current = input.getByte(index);
-            hasFoldedLine |= previous == '\n' && (current == ' ' || current == '\t');
+            hasFoldedLine |= previous == '\n' && ClientDefects.isWhitespace(current);
+            if (current == '\n') {
+                hasPaddedKey |= ClientDefects.isPaddedKeyLine(input, lineIndex, index);
+                lineIndex = index + 1;
+            }
             previous = current;
         }
         for (Object message : output) {
@@ -123,6 +129,10 @@ final class RequestDecoder extends HttpRequestDecoder {
                     && request.decoderResult().isSuccess()) {
                 request.setDecoderResult(
                         DecoderResult.failure(new IllegalArgumentException("a header line is folded")));
+            }
+            if (hasPaddedKey && message instanceof HttpRequest request) {
+                ClientDefects.markPaddedKey(request.headers());
+                hasPaddedKey = false;
             }
             isInBody = !(message instanceof LastHttpContent);
         }

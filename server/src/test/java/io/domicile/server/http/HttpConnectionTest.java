@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpConnectionTest {
     private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
@@ -359,19 +358,14 @@ class HttpConnectionTest {
         assertThat(calls).isEmpty();
     }
 
-    @Test
-    void refusesASpaceInAnIdempotencyKeyOnlyFromJetty() {
-        assertThat(sendKey("Jetty/12.0.22", "pay- -1"))
-                .startsWith("HTTP/1.1 400")
-                .contains("non-ASCII");
+    @ParameterizedTest
+    @ValueSource(strings = {"pay- -1", " pay", "pay ", "pay\t", " ", "\"pay \""})
+    void refusesASpaceInAnIdempotencyKeyFromEveryUserAgent(String key) {
+        assertThat(sendKey("payments/1", key)).startsWith("HTTP/1.1 400").contains("non-ASCII");
         assertThat(calls).isEmpty();
-
-        sendKey("curl/8", "pay- -1");
-        assertThat(calls).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "HTTP drops whitespace around a header's value", withExceptions = AssertionError.class)
     void refusesAnIdempotencyKeyWhoseLastCharacterJettyHasReplaced() {
         assertThat(sendKey("Jetty/12.0.22", "pay- ")).startsWith("HTTP/1.1 400");
     }
