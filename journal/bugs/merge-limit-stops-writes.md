@@ -37,6 +37,7 @@ show it. Two more tests cover a restart and a recovery with detached changes.
 
 Cost: entries of index 0 in log format 5, and new fields in claims and list replies.
 
-**Still open:** if the copied customers themselves write more than the limit while a second region is down, their group's writes wait
+**A limit that stays:** if the copied customers themselves write more than the limit while a second region is down, their group's writes wait
 for the copy or for that region. Only the leader and this follower have those changes, so a fix must keep them on disk only.
-`CatchUpStreamTest.copiedCustomerWritesBeyondTheLimitWhileARegionIsDown` is expected to fail.
+That would need another erasure path, for back pressure under two faults. `CatchUpStreamTest.writesBeyondTheLimitResumeAfterTheCopyWhileARegionIsDown`
+checks that no acknowledged write is lost, and that writes resume after the copy.

@@ -11,10 +11,11 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An empty replica copies a customer of 300 chunks, with one value of many fragments. */
 class CatchUpStreamTest {
@@ -172,17 +173,27 @@ class CatchUpStreamTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Held changes that no third region has must stay in memory",
-            withExceptions = KnownBugException.class)
-    void copiedCustomerWritesBeyondTheLimitWhileARegionIsDown() {
+    void writesBeyondTheLimitResumeAfterTheCopyWhileARegionIsDown() {
         FaultScript.run(SETTINGS, script -> {
-            rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 1);
+            SimulatedNode replica = rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 1);
             script.getNode(EU, 0).holdDown(false);
-            for (int index = 0; index < 30; index++) {
-                KnownBugException.throwIf(
-                        script.call(EU, script.createPut("key", VALUE + index)).hasFailure(),
-                        "write " + index + " failed");
+            List<Integer> acknowledgedIndexes = IntStream.range(0, 30)
+                    .filter(index -> script.call(EU, script.createPut("key/" + index, VALUE + index))
+                            .hasTransaction())
+                    .boxed()
+                    .toList();
+            assertThat(acknowledgedIndexes)
+                    .as("writes within the limit")
+                    .isNotEmpty()
+                    .hasSizeLessThan(30);
+
+            script.waitUntil(() -> script.getCounter(replica, "customers_copied") > 0);
+            script.write(EU, "key", "last");
+            script.runForMillis(1_000);
+
+            for (int index : acknowledgedIndexes) {
+                assertThat(script.read(EU, "key/" + index)).isEqualTo(VALUE + index);
+                assertThat(readValue(script, replica, "key/" + index)).isEqualTo(VALUE + index);
             }
         });
     }
