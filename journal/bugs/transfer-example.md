@@ -11,3 +11,13 @@
 **Test.** `TransferIT.doesNotReportFailedCreditAsDeclined`, `completesTransfersBehindAnErasedPayee` and `findsMovedCustomerWhileItsIssuerIsUnavailable`.
 
 **Cost.** During an outage, residence probes go to the other jurisdictions too.
+
+## The erasure of a payer destroyed its open transfer
+
+The outbox is a record of the payer, so an erasure between the debit and the credit lost the amount. The example now erases only in `closeAccount`, which
+refuses further debits and credits, completes the outbox, and then erases. `customer erase` bypasses that.
+
+An outbox in a clearing customer was rejected for now: while a transaction covers one customer, an erasure between the debit and the clearing
+customer's record leaves the transfer undecidable.
+
+`TransferIT.completesOpenTransferBeforeItErasesThePayer` and `keepsPayerWhoseOpenTransferCannotBeCredited` cover it.

@@ -94,6 +94,38 @@ class TransferIT {
     }
 
     @Test
+    void completesOpenTransferBeforeItErasesThePayer() throws InterruptedException {
+        openAccount("eu:closing");
+        openAccount("eu:heir");
+        assertThat(runMain("--close", "eu:closing").stderr()).contains("the balance is not 0");
+        assertThat(service.debitPayer(new Transfer("1", "eu:closing", "eu:heir", INITIAL_BALANCE)))
+                .isTrue();
+
+        runMain("--close", "eu:closing").requireSuccess();
+
+        assertThat(readBalance("eu:heir")).isEqualTo(2 * INITIAL_BALANCE);
+        assertThatThrownBy(() -> readBalance("eu:closing")).hasMessageContaining("customer_not_found");
+    }
+
+    @Test
+    void keepsPayerWhoseOpenTransferCannotBeCredited() throws InterruptedException {
+        for (String name : List.of("blocked", "blocking", "late-payer")) {
+            openAccount("eu:" + name);
+        }
+        router.sendRequest("eu:blocking", client -> client.put("eu:blocking", BALANCE_KEY, Contents.ofUtf8("text")));
+        service.debitPayer(new Transfer("1", "eu:blocked", "eu:blocking", INITIAL_BALANCE));
+
+        assertThat(runMain("--close", "eu:blocked").exitCode()).isEqualTo(2);
+
+        assertThatThrownBy(() -> service.runTransfer(new Transfer("1", "eu:late-payer", "eu:blocked", 5)))
+                .hasMessageContaining("the payee is closed");
+        assertThat(readBalance("eu:blocked")).isZero();
+        router.sendRequest("eu:blocking", client -> client.put("eu:blocking", BALANCE_KEY, Contents.ofUtf8("0")));
+        runMain("--close", "eu:blocked").requireSuccess();
+        assertThat(readBalance("eu:blocking")).isEqualTo(INITIAL_BALANCE);
+    }
+
+    @Test
     void doesNotReportFailedCreditAsDeclined() throws InterruptedException {
         openAccount("eu:debited");
         openAccount("eu:malformed");
@@ -123,16 +155,18 @@ class TransferIT {
     }
 
     private static CommandResult runMain(String payer, String payee, long amount) {
-        return CommandResult.runCommand(List.of(
+        return runMain("main", payer, payee, Long.toString(amount));
+    }
+
+    private static CommandResult runMain(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-jar",
-                System.getProperty("domicile.home") + "/examples/transfer/target/transfer.jar",
-                "main",
-                payer,
-                payee,
-                Long.toString(amount),
-                CLUSTER.getCredentialFile("eu-1", "app", "ca").getParent().toString(),
-                CLUSTER.getNodeField("eu-1", "endpoint")));
+                System.getProperty("domicile.home") + "/examples/transfer/target/transfer.jar"));
+        command.addAll(List.of(arguments));
+        command.add(CLUSTER.getCredentialFile("eu-1", "app", "ca").getParent().toString());
+        command.add(CLUSTER.getNodeField("eu-1", "endpoint"));
+        return CommandResult.runCommand(command);
     }
 
     /** Returns the client of each attempt, if the first fails like an isolated replica with the hint us. */

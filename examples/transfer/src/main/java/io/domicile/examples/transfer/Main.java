@@ -7,55 +7,65 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Completes the payer's interrupted transfers, and then runs one transfer. */
+/** Completes the payer's interrupted transfers and then runs one transfer, or closes an account. */
 public final class Main {
     private static final String USAGE = """
             usage: java -jar transfer.jar ID PAYER PAYEE AMOUNT (CREDENTIAL_DIRECTORY HOST:PORT[,HOST:PORT...])...
-            Give one directory with ca.pem, app.pem and app.key, and its endpoints, per jurisdiction.""";
+                   java -jar transfer.jar --close CUSTOMER (CREDENTIAL_DIRECTORY HOST:PORT[,HOST:PORT...])...
+            Give one directory with ca.pem, app.pem and app.key, and its endpoints, per jurisdiction.
+            --close erases the customer, and needs admin.pem and admin.key instead.""";
     private static final int TRANSFER_ARGUMENT_COUNT = 4;
+    private static final int CLOSE_ARGUMENT_COUNT = 2;
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length <= TRANSFER_ARGUMENT_COUNT || arguments.length % 2 != 0) {
+        boolean isClosing = arguments.length > 0 && arguments[0].equals("--close");
+        int connectionIndex = isClosing ? CLOSE_ARGUMENT_COUNT : TRANSFER_ARGUMENT_COUNT;
+        if (arguments.length <= connectionIndex || arguments.length % 2 != 0) {
             System.err.println(USAGE);
             System.exit(2);
         }
+        int exitCode = 0;
+        List<DomicileClient> clients = new ArrayList<>();
         try {
-            System.exit(runTransfer(arguments) ? 0 : 1);
+            for (int index = connectionIndex; index < arguments.length; index += 2) {
+                clients.add(openClient(Path.of(arguments[index]), isClosing ? "admin" : "app", arguments[index + 1]));
+            }
+            TransferService service = new TransferService(new CustomerRouter(clients, STEP_TIMEOUT));
+            if (isClosing) {
+                System.out.println(
+                        "Closed. Erasure: " + service.closeAccount(arguments[1]).moveId());
+            } else if (!runTransfer(
+                    service, new Transfer(arguments[0], arguments[1], arguments[2], Long.parseLong(arguments[3])))) {
+                exitCode = 1;
+            }
         } catch (InterruptedException | RuntimeException | Error e) {
             // After an uncaught exception the JVM would exit with 1, which means that the transfer was declined.
             System.err.println("error: " + e.getMessage());
-            System.exit(2);
+            exitCode = 2;
         }
+        clients.forEach(DomicileClient::close);
+        System.exit(exitCode);
     }
 
-    private static boolean runTransfer(String[] arguments) throws InterruptedException {
-        Transfer transfer = new Transfer(arguments[0], arguments[1], arguments[2], Long.parseLong(arguments[3]));
-        List<DomicileClient> clients = new ArrayList<>();
+    private static boolean runTransfer(TransferService service, Transfer transfer) throws InterruptedException {
         try {
-            for (int index = TRANSFER_ARGUMENT_COUNT; index < arguments.length; index += 2) {
-                clients.add(openClient(Path.of(arguments[index]), arguments[index + 1]));
-            }
-            TransferService service = new TransferService(new CustomerRouter(clients, STEP_TIMEOUT));
-            try {
-                System.out.println("Interrupted transfers completed: " + service.recoverOutbox(transfer.payer()));
-            } catch (DomicileException | IllegalStateException e) {
-                System.err.println("warning: the payer's outbox may still hold an earlier transfer: " + e.getMessage());
-            }
-            boolean accepted = service.runTransfer(transfer);
-            System.out.println(accepted ? "Transferred." : "Declined: the balance is too low.");
-            return accepted;
-        } finally {
-            clients.forEach(DomicileClient::close);
+            System.out.println("Interrupted transfers completed: " + service.recoverOutbox(transfer.payer()));
+        } catch (DomicileException | IllegalStateException e) {
+            System.err.println("warning: the payer's outbox may still hold an earlier transfer: " + e.getMessage());
         }
+        boolean accepted = service.runTransfer(transfer);
+        System.out.println(accepted ? "Transferred." : "Declined: the balance is too low.");
+        return accepted;
     }
 
-    private static DomicileClient openClient(Path directory, String endpoints) {
+    private static DomicileClient openClient(Path directory, String role, String endpoints) {
         return DomicileClient.builder()
                 .setEndpoints(List.of(endpoints.split(",")))
-                .setCredentials(directory.resolve("ca.pem"), directory.resolve("app.pem"), directory.resolve("app.key"))
+                .setCredentials(
+                        directory.resolve("ca.pem"), directory.resolve(role + ".pem"), directory.resolve(role + ".key"))
                 .build();
     }
 }

@@ -4,7 +4,9 @@ import io.domicile.client.Condition;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.Move;
 import io.domicile.client.Operation;
+import io.domicile.client.OperationResult;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ public final class TransferService {
     private static final String SENT_PREFIX = "sent/";
     private static final String OUTBOX_PREFIX = "outbox/";
     private static final String RECEIVED_PREFIX = "received/";
+    private static final String CLOSED_KEY = "closed";
     private static final int GUARD_INDEX = 0;
 
     private final CustomerRouter router;
@@ -78,6 +81,35 @@ public final class TransferService {
         return recoveredCount;
     }
 
+    /**
+     * Closes an account whose balance is 0, completes its open transfers, and only then starts the customer's erasure,
+     * which would destroy the outbox. After an exception, call it again. The router's clients need the role admin.
+     */
+    public Move closeAccount(String customerId) throws InterruptedException {
+        markClosed(customerId);
+        recoverOutbox(customerId);
+        return router.sendRequest(customerId, client -> client.eraseCustomer(customerId));
+    }
+
+    /** Stops all further debits and credits, so that neither the outbox nor the balance grows before the erasure. */
+    private void markClosed(String customerId) throws InterruptedException {
+        OperationResult balance = router.sendRequest(
+                        customerId, client -> client.getAll(customerId, List.of(BALANCE_KEY)))
+                .results()
+                .get(0);
+        boolean isAbsent = balance.version() == 0;
+        Condition isUnchanged = isAbsent ? Condition.IF_ABSENT : Condition.ifVersion(balance.version());
+        boolean isZero = isAbsent || balance.value().parseLong() == 0;
+        if (!isZero
+                || runTransaction(
+                                customerId,
+                                Operation.check(BALANCE_KEY, isUnchanged),
+                                Operation.put(CLOSED_KEY, Contents.EMPTY))
+                        .isPresent()) {
+            throw new IllegalStateException("the balance is not 0; transfer it before you close the account");
+        }
+    }
+
     /** Step 1: moves the amount from the balance to the outbox. Returns false if the transfer is declined. */
     public boolean debitPayer(Transfer transfer) throws InterruptedException {
         String sentKey = SENT_PREFIX + transfer.id();
@@ -86,6 +118,7 @@ public final class TransferService {
         OptionalInt failedIndex = runTransaction(
                 transfer.payer(),
                 Operation.put(sentKey, accepted).withCondition(Condition.IF_ABSENT),
+                Operation.check(CLOSED_KEY, Condition.IF_ABSENT),
                 Operation.add(BALANCE_KEY, -transfer.amount(), 0),
                 Operation.put(OUTBOX_PREFIX + transfer.id(), accepted));
         if (failedIndex.isEmpty()) {
@@ -109,10 +142,11 @@ public final class TransferService {
                 transfer.payee(),
                 Operation.put(RECEIVED_PREFIX + transfer.payer() + "/" + transfer.id(), transfer.encodeValue())
                         .withCondition(Condition.IF_ABSENT),
+                Operation.check(CLOSED_KEY, Condition.IF_ABSENT),
                 Operation.add(BALANCE_KEY, transfer.amount()));
         if (failedIndex.isPresent() && failedIndex.getAsInt() != GUARD_INDEX) {
             throw new IllegalStateException(
-                    "the payee's balance overflows or is not an integer; the amount stays in the outbox");
+                    "the payee is closed, or its balance overflows or is not an integer; the amount stays in the outbox");
         }
     }
 
