@@ -13,3 +13,11 @@ The votes for a learner, or during a change of voters, keep their timeout: a vot
 **Test.** `SlowDiskTest`.
 
 **Cost.** With slow disks, a handover pauses the group's writes for several syncs.
+
+## Syncs above 2 s
+
+A replica whose log counted as stalled neither campaigned nor granted a pre-vote. With syncs of 2.5 s in both survivors, the lost region's groups got no leader.
+
+A stalled replica now takes part after 2 s without a leader, so healthy replicas still win first. The measured sync time is capped at 10 s instead of 2 s.
+An unhealthy peer's sync time lengthens the timeouts only if no peer is healthy: when it always counted, one hung disk delayed the healthy replicas' election.
+`SlowDiskTest.survivorsElectLeadersWhileSyncsExceedTheStallTime` shows it.

@@ -98,7 +98,9 @@ final class GroupTransport implements Transport {
     /** A record may wait for the running sync, and then for its own. */
     @Override
     public long getSlowSyncMillis(Replica replica) {
-        return 2 * replicas.resolve(replica).peer().getSlowSyncMillis();
+        boolean lacksHealthyPeer = replicas.getListedOthers().stream()
+                .noneMatch(other -> other.peer().isHealthy());
+        return 2 * replicas.resolve(replica).peer().getSlowSyncMillis(lacksHealthyPeer);
     }
 
     @Override

@@ -214,9 +214,10 @@ public final class Peer {
         return isReachable() ? Math.max(inboundBacklogMillis, network.getBacklogMillis(nodeId)) : 0;
     }
 
-    /** Returns the sum of {@link Durability#getSlowSyncMillis} of this shard and, while it is healthy, the peer. */
-    public long getSlowSyncMillis() {
-        return durability.getSlowSyncMillis() + (isHealthy() ? slowSyncMillis : 0);
+    /** Returns the sum of {@link Durability#getSlowSyncMillis} of this shard and, if it is healthy or needed, the peer. */
+    public long getSlowSyncMillis(boolean isNeededForQuorum) {
+        boolean includesPeer = isHealthy() || (isNeededForQuorum && isReachable());
+        return durability.getSlowSyncMillis() + (includesPeer ? slowSyncMillis : 0);
     }
 
     public boolean hasReplicationBacklog() {

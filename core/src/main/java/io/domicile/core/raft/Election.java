@@ -25,6 +25,7 @@ final class Election {
     private static final long RESEND_MILLIS = 30;
     private static final long TIMEOUT_MILLIS = 250;
     private static final long NON_VOTER_DELAY_MILLIS = 500;
+    private static final long STALLED_DELAY_MILLIS = 2_000;
     private static final long YIELD_INTERVAL_MILLIS = 1_000;
 
     private enum Phase {
@@ -210,7 +211,7 @@ final class Election {
     }
 
     private boolean decidePreVote(Replica from, VoteRequest request) {
-        if (request.getTerm() <= state.getTerm() || state.isStorageStalled()) {
+        if (request.getTerm() <= state.getTerm() || yieldsToHealthyReplicas()) {
             return false;
         }
         // Both survivors notice a lapse together. The tie-break lets exactly one of them go on to a vote.
@@ -263,7 +264,12 @@ final class Election {
                         || phase == Phase.VOTE
                         || (support.getLeaderlessMillis() > NON_VOTER_DELAY_MILLIS && members.isLocalListed()))
                 && !node.isShuttingDown()
-                && !state.isStorageStalled();
+                && !yieldsToHealthyReplicas();
+    }
+
+    /** A replica with a stalled log takes part in elections only after the other replicas have failed to elect a leader. */
+    private boolean yieldsToHealthyReplicas() {
+        return state.isStorageStalled() && phase != Phase.VOTE && support.getLeaderlessMillis() < STALLED_DELAY_MILLIS;
     }
 
     private long getCampaignTerm() {

@@ -9,6 +9,10 @@ import java.util.function.LongConsumer;
 /** Appends to the write-ahead log, and defers actions until what was appended before them is durable. */
 public final class Durability {
     private static final long STALL_MILLIS = 2_000;
+
+    /** Bounds the timeouts that grow with {@link #getSlowSyncMillis}. */
+    private static final long MAX_SYNC_MILLIS = 10_000;
+
     private static final long SLOW_SYNC_MILLIS = 100;
 
     private final WriteAheadLog log;
@@ -122,7 +126,7 @@ public final class Durability {
             lastLoadProgressMillis = nowMillis;
         }
         long durablePosition = log.getDurablePosition();
-        long waitMillis = Math.min(nowMillis - lastProgressMillis, STALL_MILLIS);
+        long waitMillis = Math.min(nowMillis - lastProgressMillis, MAX_SYNC_MILLIS);
         if (durablePosition != lastDurablePosition) {
             syncMillis = waitMillis;
         } else if (durablePosition != log.getLastPosition()) {

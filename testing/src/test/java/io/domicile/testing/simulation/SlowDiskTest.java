@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log's syncs are slow. From 2 s on, a disk counts as stalled. */
 class SlowDiskTest {
@@ -166,7 +165,6 @@ class SlowDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A replica with a stalled log elects no leader", withExceptions = KnownBugException.class)
     void survivorsElectLeadersWhileSyncsExceedTheStallTime() {
         FaultScript.run(script -> {
             delaySyncs(script.getNode(EU, 1), 2_500);
@@ -174,7 +172,7 @@ class SlowDiskTest {
             script.getNode(EU, 0).holdDown(true);
             script.runForMillis(30_000);
 
-            KnownBugException.throwIf(script.call(EU, script.createGet("key")).hasFailure(), "the read failed");
+            assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
 
