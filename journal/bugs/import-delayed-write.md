@@ -8,9 +8,10 @@
 
 **Fix.** `ConditionalPuts` gives every put a condition: first that the record is absent, and after a conflict that it has the
 version just read. `customer restore` had the same unconditional writes, and uses it too. A record that conflicts eight times
-has a concurrent writer, and is written without a condition; otherwise an import of a hot record would never end.
+has a concurrent writer, so its line is rejected and the rest of its batch is written; otherwise an import of a hot record would never end.
 
 **Earlier attempts.**
+- Release 0.3.0 wrote a record without a condition after eight conflicts. That overwrote exactly the records that an application was updating, and such a request could be delayed like any other. `ConditionalPutsIT` had asserted this behavior; `refusesOnlyRecordThatChangesBeforeEveryRequest` now asserts the opposite.
 - A resumed run waited 35 s. A model that tested this showed the same overwrite without `--checkpoint`, where nothing tells of the earlier run. The wait is removed.
 - Idempotency keys derived from the checkpoint were not built: they depend on batch boundaries, which change when the operator corrects a line, and if the key of an earlier batch expires before that of a later one, the earlier line wins.
 

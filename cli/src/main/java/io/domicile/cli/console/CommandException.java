@@ -3,7 +3,7 @@ package io.domicile.cli.console;
 import org.jspecify.annotations.Nullable;
 
 /** An expected failure of a command. It is printed as {@code code: detail}, without a stack trace. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
     /** The arguments or an input file are wrong. */
     public static final String INVALID_ARGUMENT = "invalid_argument";
 

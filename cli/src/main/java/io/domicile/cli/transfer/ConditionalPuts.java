@@ -7,7 +7,9 @@ import io.domicile.client.Operation;
 import io.domicile.client.OperationResult;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -15,11 +17,8 @@ import java.util.stream.IntStream;
  * beyond the end of its command, it cannot overwrite what a later command has written.
  */
 public final class ConditionalPuts {
-    /**
-     * A record that changes this often has a concurrent writer, which could make every attempt fail. It is then written
-     * without a condition.
-     */
-    private static final int MAX_CONFLICTS_PER_KEY = 8;
+    /** A record that changes this often has a concurrent writer, which could make every attempt fail. */
+    static final int MAX_CONFLICTS_PER_KEY = 8;
 
     /** Sends a transaction of one customer. */
     @FunctionalInterface
@@ -29,45 +28,74 @@ public final class ConditionalPuts {
 
     private ConditionalPuts() {}
 
-    /** Applies {@code puts} in one transaction. {@code keys} has the key of each, and no key twice. */
-    public static void writeRecords(TransactionSender sender, List<String> keys, List<Operation> puts) {
-        // Most imported records are new, so the first attempt expects version 0 and needs no read.
-        long[] versions = new long[keys.size()];
-        int[] conflictCounts = new int[keys.size()];
-        while (true) {
-            try {
-                sender.sendTransaction(
-                        IntStream.range(0, puts.size())
-                                .mapToObj(index -> puts.get(index)
-                                        .withCondition(createCondition(versions[index], conflictCounts[index])))
-                                .toList(),
-                        RequestOptions.DEFAULT);
-                return;
-            } catch (DomicileException e) {
-                requireCode(e, ErrorCode.CONDITION_FAILED);
-                int failedIndex = e.getOperationIndex().orElseThrow(() -> e);
-                long[] currentVersions = readVersions(sender, keys, puts);
-                for (int index = 0; index < versions.length; index++) {
-                    if (index == failedIndex || currentVersions[index] != versions[index]) {
-                        conflictCounts[index]++;
-                    }
-                    versions[index] = currentVersions[index];
-                }
-            }
+    /** A put that has not been applied yet. */
+    private static final class PendingPut {
+        final String key;
+        final Operation operation;
+
+        /** Most imported records are new, so the first attempt expects version 0 and needs no read. */
+        long expectedVersion;
+
+        int conflictCount;
+
+        PendingPut(String key, Operation operation) {
+            this.key = key;
+            this.operation = operation;
+        }
+
+        Operation addCondition() {
+            return operation.withCondition(
+                    expectedVersion == 0 ? Condition.IF_ABSENT : Condition.ifVersion(expectedVersion));
         }
     }
 
-    private static Condition createCondition(long version, int conflictCount) {
-        if (conflictCount >= MAX_CONFLICTS_PER_KEY) {
-            return Condition.NONE;
+    /**
+     * Applies {@code puts} in one transaction. {@code keys} has the key of each, and no key twice.
+     *
+     * @throws WriteConflictException after the transaction, if it had to omit records that have a concurrent writer
+     */
+    public static void writeRecords(TransactionSender sender, List<String> keys, List<Operation> puts) {
+        List<PendingPut> pendingPuts = IntStream.range(0, puts.size())
+                .mapToObj(index -> new PendingPut(keys.get(index), puts.get(index)))
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<String> omittedKeys = new ArrayList<>();
+        while (!pendingPuts.isEmpty() && !tryWriteRecords(sender, pendingPuts)) {
+            List<PendingPut> omittedPuts = pendingPuts.stream()
+                    .filter(put -> put.conflictCount == MAX_CONFLICTS_PER_KEY)
+                    .toList();
+            omittedPuts.forEach(put -> omittedKeys.add(put.key));
+            pendingPuts.removeAll(omittedPuts);
         }
-        return version == 0 ? Condition.IF_ABSENT : Condition.ifVersion(version);
+        if (!omittedKeys.isEmpty()) {
+            throw new WriteConflictException(omittedKeys);
+        }
+    }
+
+    /** After a conflict, it updates the expected versions and conflict counts of {@code puts}, and returns false. */
+    private static boolean tryWriteRecords(TransactionSender sender, List<PendingPut> puts) {
+        try {
+            sender.sendTransaction(puts.stream().map(PendingPut::addCondition).toList(), RequestOptions.DEFAULT);
+            return true;
+        } catch (DomicileException e) {
+            requireCode(e, ErrorCode.CONDITION_FAILED);
+            int failedIndex = e.getOperationIndex().orElseThrow(() -> e);
+            long[] currentVersions = readVersions(sender, puts);
+            for (int index = 0; index < puts.size(); index++) {
+                PendingPut put = puts.get(index);
+                if (index == failedIndex || currentVersions[index] != put.expectedVersion) {
+                    put.conflictCount++;
+                }
+                put.expectedVersion = currentVersions[index];
+            }
+            return false;
+        }
     }
 
     /** One request also returns the stored values, so it is used only if they are about as large as the new ones. */
-    private static long[] readVersions(TransactionSender sender, List<String> keys, List<Operation> puts) {
-        int maxReadBytes =
-                2 * puts.stream().mapToInt(Operation::getEncodedBytes).sum();
+    private static long[] readVersions(TransactionSender sender, List<PendingPut> puts) {
+        List<String> keys = puts.stream().map(put -> put.key).toList();
+        int maxReadBytes = 2
+                * puts.stream().mapToInt(put -> put.operation.getEncodedBytes()).sum();
         try {
             return sender
                     .sendTransaction(

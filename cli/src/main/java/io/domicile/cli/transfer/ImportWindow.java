@@ -45,8 +45,14 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param keys the key of each operation
      * @param operations empty if the lines only create the customer
      * @param lineNumbers includes the lines that the operations override; the last is the highest
+     * @param lineNumbersByKey the part of {@code lineNumbers} that has each key; it may have other keys too
      */
-    record Batch(Target target, List<String> keys, List<Operation> operations, List<Long> lineNumbers) {
+    record Batch(
+            Target target,
+            List<String> keys,
+            List<Operation> operations,
+            List<Long> lineNumbers,
+            Map<String, List<Long>> lineNumbersByKey) {
         long countBytes() {
             return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
         }
@@ -175,10 +181,10 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     }
 
     private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
-        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
+        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey);
         batches.add(batch);
         long byteCount = 0;
-        Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
         for (Entry entry : entries) {
             if (entry.key() != null) {
                 lineNumbersByKey
@@ -192,7 +198,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 continue;
             }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
-                batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+                batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey);
                 batches.add(batch);
                 byteCount = 0;
             }

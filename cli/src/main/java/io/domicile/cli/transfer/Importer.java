@@ -14,7 +14,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -43,13 +42,15 @@ final class Importer {
     /**
      * A window whose batches are being written.
      *
-     * @param errors by batch; empty after a success
+     * @param results by batch
      * @param writesByCustomer each completes with the customer's last batch in the window
      */
     private record PendingWindow(
             ImportWindow window,
-            List<CompletableFuture<Optional<ProblemJson>>> errors,
+            List<CompletableFuture<BatchResult>> results,
             Map<String, CompletableFuture<?>> writesByCustomer) {}
+
+    private record BatchResult(int writtenRecordCount, List<Rejection> rejections) {}
 
     /** The target of a customer's latest batch, and the writes that its batches wait for. */
     private record Dependency(Target target, CompletableFuture<?> earlierWrites) {}
@@ -92,10 +93,10 @@ final class Importer {
                         pending.writesByCustomer().getOrDefault(customerId, getEarlierWrites(customerId)));
                 dependenciesByCustomer.put(customerId, dependency);
             }
-            CompletableFuture<Optional<ProblemJson>> error =
+            CompletableFuture<BatchResult> result =
                     dependency.earlierWrites().thenApplyAsync(_ -> writeBatch(batch), executor);
-            pending.errors().add(error);
-            pending.writesByCustomer().merge(customerId, error, CompletableFuture::allOf);
+            pending.results().add(result);
+            pending.writesByCustomer().merge(customerId, result, CompletableFuture::allOf);
         }
         return pending;
     }
@@ -110,38 +111,46 @@ final class Importer {
         return CompletableFuture.completedFuture(null);
     }
 
-    private Optional<ProblemJson> writeBatch(Batch batch) {
+    private BatchResult writeBatch(Batch batch) {
         int permitCount = Math.clamp(batch.countBytes(), 0, MAX_BYTES_IN_FLIGHT);
         bytePermits.acquireUninterruptibly(permitCount);
         try {
             if (fatalError.get() == null) {
                 writer.writeBatch(batch);
             }
-            return Optional.empty();
+            return new BatchResult(batch.operations().size(), List.of());
+        } catch (WriteConflictException e) {
+            List<Long> lineNumbers = e.getKeys().stream()
+                    .flatMap(key -> batch.lineNumbersByKey().getOrDefault(key, List.of()).stream())
+                    .toList();
+            return new BatchResult(batch.operations().size() - e.getKeys().size(), rejectLines(lineNumbers, e));
         } catch (DomicileException e) {
             if (e.isRetryable()) {
                 fatalError.compareAndSet(null, e);
             }
-            return Optional.of(Problems.create(e));
+            return new BatchResult(0, rejectLines(batch.lineNumbers(), e));
         } catch (CommandException e) {
-            return Optional.of(Problems.create(e));
+            return new BatchResult(0, rejectLines(batch.lineNumbers(), e));
         } finally {
             bytePermits.release(permitCount);
         }
+    }
+
+    private static List<Rejection> rejectLines(List<Long> lineNumbers, RuntimeException cause) {
+        ProblemJson error = Problems.create(cause);
+        return lineNumbers.stream()
+                .map(lineNumber -> new Rejection(lineNumber, error))
+                .toList();
     }
 
     private void finishWindow(PendingWindow pending) {
         ImportWindow window = pending.window();
         List<Rejection> rejections = new ArrayList<>(window.rejections());
         long recordCount = 0;
-        for (int index = 0; index < window.batches().size(); index++) {
-            Batch batch = window.batches().get(index);
-            ProblemJson error = pending.errors().get(index).join().orElse(null);
-            if (error == null) {
-                recordCount += batch.operations().size();
-            } else {
-                batch.lineNumbers().forEach(lineNumber -> rejections.add(new Rejection(lineNumber, error)));
-            }
+        for (CompletableFuture<BatchResult> future : pending.results()) {
+            BatchResult result = future.join();
+            recordCount += result.writtenRecordCount();
+            rejections.addAll(result.rejections());
         }
         // A batch that was skipped after the failure looks like a success, so no checkpoint may follow.
         DomicileException error = fatalError.get();

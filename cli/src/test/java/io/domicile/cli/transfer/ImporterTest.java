@@ -11,8 +11,10 @@ import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ImporterTest {
     private static final String LINE = formatLine(0, "value");
+
+    private final ByteArrayOutputStream errorOutput = new ByteArrayOutputStream();
 
     @TempDir
     private Path directory;
@@ -66,6 +70,18 @@ class ImporterTest {
     }
 
     @Test
+    void rejectsOnlyLinesOfKeyWithConcurrentWriter() throws IOException {
+        TransferProgress.Summary summary = runImport(LINE + LINE.replace(": \"key", ": \"other") + LINE, _ -> {
+            throw new WriteConflictException(List.of("key"));
+        });
+
+        assertThat(summary.recordCount()).isOne();
+        assertThat(summary.rejectedCount()).isEqualTo(2);
+        assertThat(errorOutput.toString(StandardCharsets.UTF_8))
+                .containsSubsequence("condition_failed: line 1", "condition_failed: line 3");
+    }
+
+    @Test
     void resolvesHomeInReplacedRegion() {
         try (Router router = createRouter()) {
             BatchWriter writer = new BatchWriter(router);
@@ -92,11 +108,14 @@ class ImporterTest {
         return new Topology("cluster", 1, 1, List.of(new Topology.Jurisdiction("eu", regions)), List.of());
     }
 
-    private void runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
+    private TransferProgress.Summary runImport(String text, Consumer<Batch> batchConsumer) throws IOException {
         try (Router router = createRouter()) {
             LineReader input = new LineReader(
                     new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), ImportWindow.MAX_LINE_BYTES);
-            Console console = new Console(InputStream.nullInputStream(), System.out, System.err);
+            Console console = new Console(
+                    InputStream.nullInputStream(),
+                    System.out,
+                    new PrintStream(errorOutput, true, StandardCharsets.UTF_8));
             TransferProgress progress =
                     new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
             BatchWriter writer = new BatchWriter(router) {
@@ -106,6 +125,7 @@ class ImporterTest {
                 }
             };
             new Importer(writer, Thread::startVirtualThread, progress).importLines(input);
+            return progress.getSummary();
         }
     }
 

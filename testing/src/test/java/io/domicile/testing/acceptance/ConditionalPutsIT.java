@@ -70,19 +70,21 @@ class ConditionalPutsIT {
     }
 
     @Test
-    void overwritesRecordThatChangesBeforeEveryRequest() {
+    void refusesOnlyRecordThatChangesBeforeEveryRequest() {
         AtomicInteger requestCount = new AtomicInteger();
 
-        writeValue(
+        Throwable error = catchThrowable(() -> writeValue(
                 (operations, options) -> {
                     assertThat(requestCount.incrementAndGet()).isLessThan(100);
                     client.asBlocking().put(customerId, "hot", Contents.ofUtf8("concurrent"));
                     return sendTransaction(operations, options);
                 },
                 "imported",
-                List.of("cold", "hot"));
+                List.of("cold", "hot", "idle")));
 
-        assertValue("imported", List.of("cold", "hot"));
+        assertValue("concurrent", List.of("hot"));
+        assertValue("imported", List.of("cold", "idle"));
+        assertThat(error).hasMessageContaining("during 8 attempts");
     }
 
     @Test
