@@ -90,6 +90,7 @@ paths:
         - $ref: "#/components/parameters/KeysOnly"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/KeepHome"
       responses:
         "200": {$ref: "#/components/responses/ScanPage"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -112,6 +113,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/KeepHome"
       requestBody:
         required: true
         description: The value, at most 4 MiB.
@@ -138,6 +140,7 @@ paths:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/ReadIfMatch"
         - $ref: "#/components/parameters/ReadIfNoneMatch"
+        - $ref: "#/components/parameters/KeepHome"
       responses:
         "200": {$ref: "#/components/responses/Value"}
         "304": {$ref: "#/components/responses/NotModified"}
@@ -158,6 +161,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/KeepHome"
       responses:
         "204": {$ref: "#/components/responses/Deleted"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -180,6 +184,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/KeepHome"
       requestBody:
         required: true
         content:
@@ -430,6 +435,11 @@ components:
       in: query
       description: With quorum, the leader confirms its leadership by a round trip instead of its clock.
       schema: {type: string, enum: [lease, quorum], default: lease}
+    KeepHome:
+      name: keep_home
+      in: query
+      description: For batch jobs. The request counts neither for nor against a re-home that follows traffic.
+      schema: {type: boolean, default: false}
     Prefix:
       name: prefix
       in: query

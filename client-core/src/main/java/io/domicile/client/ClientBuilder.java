@@ -34,6 +34,7 @@ public final class ClientBuilder {
     private @Nullable TlsContexts sharedTls;
     private byte[] clusterSecret = {};
     private BooleanSupplier isolationCheck = () -> false;
+    private boolean keepHome;
 
     ClientBuilder() {}
 
@@ -58,6 +59,12 @@ public final class ClientBuilder {
     /** Sets the time limit of a request, retries included. The default is 4.5 s, and the maximum 60 s. */
     public ClientBuilder setRequestTimeout(Duration requestTimeout) {
         this.requestTimeout = requestTimeout;
+        return this;
+    }
+
+    /** For a batch job: with true, every request has {@link RequestOptions#keepHome}. */
+    public ClientBuilder setKeepHome(boolean keepHome) {
+        this.keepHome = keepHome;
         return this;
     }
 
@@ -167,8 +174,10 @@ public final class ClientBuilder {
             workers.add(
                     new IoWorker((EventLoop) loop, sharedTopology, identity.region(), settings, tls, isolationCheck));
         }
-        return new DomicileClient(
+        DomicileClient client = new DomicileClient(
                 sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup, closeAction));
+        client.setKeepHome(keepHome);
+        return client;
     }
 
     private void validateSettings() {

@@ -384,6 +384,10 @@ public final class DomicileClient implements AutoCloseable {
         encoder.limitReplays();
     }
 
+    void setKeepHome(boolean keepHome) {
+        encoder.setKeepHome(keepHome);
+    }
+
     boolean isIoThread() {
         return dispatcher.isIoThread();
     }

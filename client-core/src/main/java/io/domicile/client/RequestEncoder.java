@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestEncoder {
     /** The digest, the tags and lengths, a scan's scalars, and the free space that the writer needs for a field. */
-    private static final int OVERHEAD_BYTES = 56;
+    private static final int OVERHEAD_BYTES = 60;
 
     private final String[] issuers;
     private final ByteString[] encodedIssuers;
@@ -33,6 +33,7 @@ final class RequestEncoder {
     private final ThreadLocal<Digester> digester;
 
     private volatile boolean limitsReplays;
+    private volatile boolean keepHome;
 
     /** Provides the empty writer into which a request is encoded. */
     interface WriterSource {
@@ -48,6 +49,11 @@ final class RequestEncoder {
 
     void limitReplays() {
         limitsReplays = true;
+    }
+
+    /** With true, every request has {@link RequestOptions#keepHome}. */
+    void setKeepHome(boolean keepHome) {
+        this.keepHome = keepHome;
     }
 
     /** Validates a transaction, makes it the request of {@code call}, and returns its bytes. */
@@ -166,7 +172,7 @@ final class RequestEncoder {
         }
     }
 
-    private static ProtoWriter beginRequest(
+    private ProtoWriter beginRequest(
             Digest digest, ByteString issuer, RequestOptions options, int commandBytes, WriterSource writers) {
         ByteString idempotencyKey = options.idempotencyKey().toByteString();
         ProtoWriter writer = writers.getWriter(OVERHEAD_BYTES + issuer.size() + idempotencyKey.size() + commandBytes);
@@ -176,6 +182,7 @@ final class RequestEncoder {
         writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, options.quorumRead());
         writer.writeVarint(Request.MAX_READ_BYTES_FIELD_NUMBER, options.maxReadBytes());
         writer.writeBytes(Request.IDEMPOTENCY_KEY_FIELD_NUMBER, idempotencyKey);
+        writer.writeBool(Request.KEEP_HOME_FIELD_NUMBER, keepHome || options.keepHome());
         return writer;
     }
 

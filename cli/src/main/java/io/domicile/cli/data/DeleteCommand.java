@@ -14,7 +14,7 @@ public final class DeleteCommand implements Callable<Integer> {
     private final Console console;
 
     @Mixin
-    private CustomerOptions customer;
+    private RecordRequestOptions customer;
 
     @Parameters(index = "1", paramLabel = "KEY", description = "The record key.")
     private String key;

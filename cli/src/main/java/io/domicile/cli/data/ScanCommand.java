@@ -23,7 +23,7 @@ public final class ScanCommand implements Callable<Integer> {
     private final Console console;
 
     @Mixin
-    private CustomerOptions customer;
+    private RecordRequestOptions customer;
 
     @Option(names = "--prefix", paramLabel = "PREFIX", defaultValue = "", description = "Only keys with this prefix.")
     private String prefix;

@@ -40,7 +40,7 @@ public final class TransactionCommand implements Callable<Integer> {
     private final Console console;
 
     @Mixin
-    private CustomerOptions customer;
+    private RecordRequestOptions customer;
 
     @Parameters(index = "1", arity = "0..1", paramLabel = "JSON", description = "The transaction.")
     private @Nullable String json;

@@ -63,7 +63,7 @@ final class TransferProgress {
     }
 
     static ClientBuilder configureClient(ClientBuilder builder) {
-        return builder.setRequestTimeout(Retries.REQUEST_TIMEOUT);
+        return builder.setRequestTimeout(Retries.REQUEST_TIMEOUT).setKeepHome(true);
     }
 
     Checkpoint getCheckpoint() {

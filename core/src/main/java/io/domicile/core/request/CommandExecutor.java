@@ -273,6 +273,7 @@ public final class CommandExecutor {
     /** Re-homes the customer if its traffic has moved. The request that triggers it waits, and is then redirected. */
     private boolean followTraffic(OwnedCustomer customer, RequestView request) {
         if (!request.hasClientRegion()
+                || request.getKeepHome()
                 || !request.needsResidence()
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())
                 || !customer.getLeader().isServing()

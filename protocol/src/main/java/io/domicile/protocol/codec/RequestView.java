@@ -65,6 +65,7 @@ public final class RequestView {
     private boolean acceptsNeighbors;
     private boolean hasClientRegion;
     private int clientRegion;
+    private boolean keepHome;
     private long clockReading;
     private long deadlineMillis;
     private int maxReadBytes;
@@ -128,6 +129,7 @@ public final class RequestView {
         acceptsNeighbors = false;
         hasClientRegion = false;
         clientRegion = 0;
+        keepHome = false;
         clockReading = 0;
         deadlineMillis = 0;
         maxReadBytes = 0;
@@ -201,6 +203,10 @@ public final class RequestView {
 
     public int getClientRegion() {
         return clientRegion;
+    }
+
+    public boolean getKeepHome() {
+        return keepHome;
     }
 
     public long getClockReading() {
@@ -331,6 +337,7 @@ public final class RequestView {
                 hasClientRegion = true;
                 clientRegion = (int) reader.readVarint();
             }
+            case (Request.KEEP_HOME_FIELD_NUMBER << 3) | VARINT -> keepHome = reader.readBool();
             case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
             case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();

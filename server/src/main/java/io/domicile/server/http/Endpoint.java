@@ -113,8 +113,10 @@ enum Endpoint {
 
     List<String> listQueryParameters() {
         return switch (this) {
-            case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency");
-            case GET_CUSTOMER, GET_RECORD, GET_MOVE, TRANSACT -> List.of("consistency");
+            case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency", "keep_home");
+            case GET_RECORD, TRANSACT -> List.of("consistency", "keep_home");
+            case PUT_RECORD, DELETE_RECORD -> List.of("keep_home");
+            case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
             case ERASE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
             default -> List.of();
         };

@@ -52,7 +52,7 @@ final class RequestHead {
         this.customerId = decodePathComponent("customer id", path.id());
         this.resourceName = decodePathComponent("record key or move id", path.name());
         this.parameters = target.rawQuery().isEmpty() ? Map.of() : parseParameters(endpoint, target);
-        this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead());
+        this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead(), 0, parseFlag("keep_home"));
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
         this.acceptsFormerNames = headers.contains(AdminRequest.FORMER_NAMES_HEADER);
