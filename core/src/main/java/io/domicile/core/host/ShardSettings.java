@@ -54,6 +54,19 @@ public record ShardSettings(
 
     private static final int MIN_UNFINISHED_MOVE_LIMIT = 256;
 
+    /**
+     * A new leader skips 65,536 sequence numbers and versions, which must exceed the uncommitted changes of its
+     * predecessor.
+     */
+    private static final int MAX_PENDING_REQUESTS = 65_535;
+
+    public ShardSettings {
+        if (maxPendingRequests > MAX_PENDING_REQUESTS) {
+            throw new IllegalArgumentException(
+                    "maxPendingRequests is " + maxPendingRequests + ", above the limit of " + MAX_PENDING_REQUESTS);
+        }
+    }
+
     /** Returns for how many customers a shard drives moves and erasures before it refuses new ones. */
     public long getUnfinishedMoveLimit() {
         return Math.max(retainedLogBytes / HEAP_BYTES_PER_UNFINISHED_MOVE, MIN_UNFINISHED_MOVE_LIMIT);

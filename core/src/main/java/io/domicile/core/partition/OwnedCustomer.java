@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
@@ -13,6 +14,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.LogPriority;
 import java.util.ArrayList;
@@ -175,11 +177,27 @@ public final class OwnedCustomer {
                     : getProposals().getSequenceOffsets().selectOffset(leader, header.getClockReading(), clockReading);
             nextHeader
                     .setPlacement(null)
+                    .setVersion(computeBaseVersion(nextHeader.getVersion()))
                     .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
                     .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
                     .setClockReading(clockReading);
         }
         return nextHeader;
+    }
+
+    /**
+     * A frozen customer has no uncommitted writes, so it needs no offset. It must keep the version of its copy abroad,
+     * because a recovery prefers the copy with the higher version.
+     */
+    private long computeBaseVersion(long version) {
+        return nextSequenceOffset > 0 && getPlacement().getResidence() == Residence.RESIDENCE_RESIDENT
+                ? Floors.addVersionOffset(version, SequenceOffsets.computeVersionOffset(nextSequenceOffset))
+                : version;
+    }
+
+    /** Returns whether a further version could equal one that the leader of a later term issues. */
+    public boolean isAtVersionLimit() {
+        return getProposals().isAtVersionLimit(findLastProposal());
     }
 
     /** Returns the {@code sequence_offset} of the change with {@link #getNextHeader}. */

@@ -32,6 +32,12 @@ final class Proposals {
 
         private boolean hasIndexedKeys;
 
+        /** The log index of the customer's last proposal with an offset, or 0. */
+        private long offsetIndex;
+
+        /** The number of the customer's proposals from {@link #offsetIndex} up to this one. */
+        private int countSinceOffset;
+
         Proposal(long index, ChangeView change, Completion completion) {
             this.index = index;
             this.completion = completion;
@@ -91,6 +97,13 @@ final class Proposals {
         return last != null && last.changesPlacement;
     }
 
+    /** Returns whether the next write after {@code last} must wait for the commit of its customer's version offset. */
+    boolean isAtVersionLimit(@Nullable Proposal last) {
+        return last != null
+                && last.offsetIndex > completedIndex
+                && last.countSinceOffset >= SequenceOffsets.VERSIONS_PER_TERM;
+    }
+
     @Nullable
     Proposal findLast(long digestHigh, long digestLow) {
         return skipOtherCustomers(lastByDigestLow.get(digestLow), digestHigh);
@@ -122,6 +135,14 @@ final class Proposals {
     void add(long index, ChangeView change, Completion completion) {
         Proposal proposal = new Proposal(index, change, completion);
         proposal.previous = lastByDigestLow.put(proposal.digestLow, proposal);
+        Proposal previous = findPrevious(proposal);
+        if (change.getSequenceOffset() > 0) {
+            proposal.offsetIndex = index;
+            proposal.countSinceOffset = 1;
+        } else if (previous != null && previous.offsetIndex > completedIndex) {
+            proposal.offsetIndex = previous.offsetIndex;
+            proposal.countSinceOffset = previous.countSinceOffset + 1;
+        }
         queue.add(proposal);
         placementChangeCount += proposal.changesPlacement ? 1 : 0;
     }

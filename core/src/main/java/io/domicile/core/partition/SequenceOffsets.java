@@ -4,7 +4,7 @@ import io.domicile.core.raft.Leader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects how many sequence numbers the leader of one group leaves unused before a change.
+ * Selects how many sequence numbers and versions the leader of one group leaves unused before a change.
  *
  * <p>A recovery can commit the entries of a deposed leader that its successor had discarded, while another log or a store
  * has later changes of the same customer. So each leader's first change of a customer skips a number that rises with its
@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class SequenceOffsets {
     /** Exceeds the number of uncommitted changes of one group. */
     private static final long OFFSET_PER_TERM = 1 << 16;
+
+    /** The maximum number of a customer's proposals from an uncommitted version offset on. */
+    static final int VERSIONS_PER_TERM = 64;
 
     private @Nullable Leader leader;
 
@@ -27,6 +30,14 @@ public final class SequenceOffsets {
     /** Returns the offset of the first change of a customer by {@code leader}. */
     public static long computeOffset(Leader leader) {
         return leader.getTerm() * OFFSET_PER_TERM;
+    }
+
+    /**
+     * Returns how many versions a change with {@code sequenceOffset} skips. The constant exceeds the uncommitted
+     * versions of an earlier leader whose own offset was committed. The term separates it from an uncommitted offset.
+     */
+    public static long computeVersionOffset(long sequenceOffset) {
+        return OFFSET_PER_TERM + sequenceOffset / OFFSET_PER_TERM * VERSIONS_PER_TERM;
     }
 
     /** Notes that another group's leader on this shard releases a customer to this group, in a header with {@code reading}. */

@@ -164,7 +164,7 @@ public final class CommandExecutor {
                 return false;
             }
             counters.count(Counter.OPERATIONS_SERVED, request.isDataOperation() ? 1 : 0);
-        } else if (residence == Residence.RESIDENCE_FROZEN) {
+        } else if (residence == Residence.RESIDENCE_FROZEN || customer.isAtVersionLimit()) {
             return false;
         } else {
             long startNanos = clock.getNowNanos();

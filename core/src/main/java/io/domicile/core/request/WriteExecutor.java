@@ -6,6 +6,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Limits;
@@ -52,6 +53,10 @@ final class WriteExecutor {
             .build();
     private static final Response LOST_STATE =
             Failures.createUnavailable("the leader changed during the request").build();
+    private static final Failure VERSIONS_EXHAUSTED = Failures.create(
+                    FailureCode.FAILURE_CODE_TOO_LARGE,
+                    "the customer has used all versions of its range; copy its records to a new customer")
+            .getFailure();
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -182,7 +187,10 @@ final class WriteExecutor {
             return;
         }
         header.copyFrom(customer.getNextHeader());
-        if (request.hasTransaction()) {
+        if (Floors.isVersionRangeExhausted(header.getVersion())
+                && (request.hasTransaction() || request.hasRestoreRecords())) {
+            reportFailure(customer, request, VERSIONS_EXHAUSTED, response, responder);
+        } else if (request.hasTransaction()) {
             executeTransaction(customer, request, response, responder);
         } else {
             executePlacementCommand(customer, request, response, responder);

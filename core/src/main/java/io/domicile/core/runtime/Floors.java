@@ -15,6 +15,11 @@ public record Floors(long version, long epoch, int attempt) {
     private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
     private static final int ATTEMPTS_PER_INCARNATION = 1_000_000;
 
+    /** System records have versions above that of their header, and must stay below the next floor too. */
+    private static final long RESERVED_VERSIONS = 1_000;
+
+    private static final long MAX_JSON_INTEGER = (1L << 53) - 1;
+
     private static final long CLOCK_ORIGIN_MILLIS =
             Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
     private static final long VERSIONS_PER_MILLISECOND = 5;
@@ -41,6 +46,21 @@ public record Floors(long version, long epoch, int attempt) {
     /** Returns whether a recovery has raised the version between the two values. */
     public static boolean spansRecovery(long version, long laterVersion) {
         return getIncarnation(version) != getIncarnation(laterVersion);
+    }
+
+    /** Returns whether a write after {@code version} must be refused, because the next recovery could repeat its version. */
+    public static boolean isVersionRangeExhausted(long version) {
+        return version >= getMaxWriteVersion(version);
+    }
+
+    /** Returns the sum, which saturates where {@link #isVersionRangeExhausted} becomes true. */
+    public static long addVersionOffset(long version, long offset) {
+        return Math.max(version, Math.min(version + offset, getMaxWriteVersion(version)));
+    }
+
+    private static long getMaxWriteVersion(long version) {
+        long nextFloor = (getIncarnation(version) + 1) * VERSIONS_PER_INCARNATION;
+        return Math.min(nextFloor, MAX_JSON_INTEGER) - RESERVED_VERSIONS;
     }
 
     /**

@@ -15,8 +15,10 @@ import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The surviving disk has discarded entries in the old home's log, and an acknowledged write in the new home's. */
 class DiscardedEntryRecoveryTest {
@@ -90,12 +92,69 @@ class DiscardedEntryRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A recovery commits a discarded write with a version that a later leader has issued again",
-            withExceptions = KnownBugException.class)
-    void discardedWriteHasOtherVersionThanLostWrite() {
+    void writesBeyondVersionLimitWaitForCommitOfOffset() {
+        FaultScript.run(script -> {
+            startNewTerm(script);
+
+            // No client is involved, which would hide a refusal by its retry.
+            List<CompletableFuture<Response>> responses = sendPuts(script, 200);
+
+            script.waitUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+            assertThat(responses)
+                    .map(response -> response.join().getTransaction().getVersion())
+                    .doesNotHaveDuplicates()
+                    .allMatch(version -> version > 65_536);
+        });
+    }
+
+    @Test
+    void uncommittedOffsetAdmitsOnlyVersionsOfItsTerm() {
+        FaultScript.run(script -> {
+            startNewTerm(script);
+            SimulatedNode leader = script.getNode(EU, 0);
+            long lastIndex = getGroup(script, leader, 0).getLastIndex();
+            script.cutLinks((from, to) -> from == leader.machine || to == leader.machine);
+
+            sendPuts(script, 200);
+            script.runForMillis(200);
+
+            assertThat(getGroup(script, leader, 0).getLastIndex()).isEqualTo(lastIndex + 64);
+            script.healLinks();
+        });
+    }
+
+    private static List<CompletableFuture<Response>> sendPuts(FaultScript script, int putCount) {
+        return IntStream.range(0, putCount)
+                .mapToObj(index -> sendWrite(
+                        script, script.getNode(EU, 0), script.createPut("key/" + index, "value").toBuilder(), index))
+                .toList();
+    }
+
+    private static CompletableFuture<Response> sendWrite(
+            FaultScript script, SimulatedNode leader, Request.Builder request, int requestIndex) {
+        return script.askNode(
+                leader,
+                request.setRequestId(RequestId.newBuilder()
+                                .setClientId(requestIndex + 1)
+                                .setCreatedAtMillis(leader.machine.clock.getWallMillis() + 1_000 + requestIndex))
+                        .build());
+    }
+
+    private static void startNewTerm(FaultScript script) {
+        script.getNode(EU, 0).holdDown(false);
+        script.runForMillis(3_000);
+        script.getNode(EU, 0).release();
+        script.waitUntilSettled();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardedWriteHasOtherVersionThanLostWrite(boolean isFirstWriteOfTerm) {
         FaultScript.run(script -> {
             SimulatedNode survivor = script.getNode(EU, 0);
+            if (isFirstWriteOfTerm) {
+                startNewTerm(script);
+            }
             script.cutLinks((from, to) -> from == survivor.machine || to == survivor.machine);
             sendUncommitted(script, survivor, script.createPut("key", "discarded").toBuilder(), 0);
             SimulatedClient client = script.cluster.listClients(EU).getLast();
@@ -110,7 +169,7 @@ class DiscardedEntryRecoveryTest {
             OperationResult result =
                     script.call(EU, script.createGet("key")).getTransaction().getResults(0);
             assertThat(result.getValue().toStringUtf8()).isIn("old", "discarded");
-            KnownBugException.throwIf(result.getVersion() == lostVersion, "two values have version " + lostVersion);
+            assertThat(result.getVersion()).isLessThan(lostVersion);
         });
     }
 
@@ -184,12 +243,7 @@ class DiscardedEntryRecoveryTest {
     private static void sendUncommitted(
             FaultScript script, SimulatedNode leader, Request.Builder request, int requestIndex) {
         long lastIndex = getGroup(script, leader, 0).getLastIndex();
-        CompletableFuture<Response> response = script.askNode(
-                leader,
-                request.setRequestId(RequestId.newBuilder()
-                                .setClientId(requestIndex + 1)
-                                .setCreatedAtMillis(leader.machine.clock.getWallMillis() + 1_000 + requestIndex))
-                        .build());
+        CompletableFuture<Response> response = sendWrite(script, leader, request, requestIndex);
         script.waitUntil(() -> response.isDone() || getGroup(script, leader, 0).getLastIndex() > lastIndex);
         assertThat(response).isNotDone();
     }

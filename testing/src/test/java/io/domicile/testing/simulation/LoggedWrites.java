@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.partition.SequenceOffsets;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
@@ -28,6 +29,7 @@ final class LoggedWrites {
 
     private final Map<LoggedChange.Id, Write> writesById = new HashMap<>();
     private final Map<Long, Write> committedWritesByVersion = new HashMap<>();
+    private final Map<Long, Long> versionsBeforeOffset = new HashMap<>();
     private final Map<Integer, Long> appliedVersions = new HashMap<>();
     private final Map<LogVersion, Write> lastLoggedWrites = new HashMap<>();
 
@@ -41,6 +43,13 @@ final class LoggedWrites {
         List<StoredRecord> mutations = logged.listUserMutations();
         boolean hasOwnVersion = change.getMutationsList().stream().anyMatch(each -> each.getVersion() == version);
         boolean isRestore = change.getClear() && change.getMutationsCount() > 0;
+        if (change.getSequenceOffset() > 0) {
+            long offset = SequenceOffsets.computeVersionOffset(change.getSequenceOffset());
+            long offsetVersion = hasOwnVersion || isRestore ? version - 1 : version;
+            if (committedWritesByVersion.containsKey(offsetVersion - offset)) {
+                versionsBeforeOffset.put(offsetVersion, offsetVersion - offset);
+            }
+        }
         if (version == 0
                 || !(hasOwnVersion || isRestore)
                 || mutations.stream().anyMatch(mutation -> mutation.getVersion() != version)) {
@@ -48,11 +57,15 @@ final class LoggedWrites {
         }
         Write write = new Write(logged.getId(), change.getClear(), mutations);
         if (!parents.containsKey(write)) {
-            Write pendingParent = lastLoggedWrites.get(new LogVersion(machineId, logged.home(), version - 1));
+            long parentVersion = version - 1;
+            while (versionsBeforeOffset.containsKey(parentVersion)) {
+                parentVersion = versionsBeforeOffset.get(parentVersion);
+            }
+            Write pendingParent = lastLoggedWrites.get(new LogVersion(machineId, logged.home(), parentVersion));
             parents.put(
                     write,
-                    appliedVersions.getOrDefault(machineId, 0L) >= version - 1
-                            ? committedWritesByVersion.get(version - 1)
+                    appliedVersions.getOrDefault(machineId, 0L) >= parentVersion
+                            ? committedWritesByVersion.get(parentVersion)
                             : pendingParent);
             writesById.put(write.id(), write);
         }
