@@ -114,6 +114,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.restoreCustomer(customerId, puts));
     }
 
+    public Placement restoreCustomer(String customerId, List<Operation> puts, RestoreOptions options) {
+        return awaitResult(() -> client.restoreCustomer(customerId, puts, options));
+    }
+
     public Move getMove(String moveId) {
         return awaitResult(() -> client.getMove(moveId));
     }

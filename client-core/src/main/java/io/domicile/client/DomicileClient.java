@@ -300,10 +300,20 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Atomically replaces all records of a customer whose requests fail with {@code records_damaged}. For any other, it
-     * fails with {@code condition_failed}. Damaged idempotency keys are forgotten. Needs role admin.
+     * fails with {@code condition_failed}. If idempotency keys would be lost, it fails with {@code records_damaged}.
+     * Needs role admin.
      */
     public CompletableFuture<Placement> restoreCustomer(String customerId, List<Operation> puts) {
-        return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts), decoder::decodePlacement);
+        return restoreCustomer(customerId, puts, RestoreOptions.DEFAULT);
+    }
+
+    /**
+     * Sends one part of a restore. The customer is refused until the last part. A first part ends any unfinished
+     * restore, whose next part then fails with {@code condition_failed}.
+     */
+    public CompletableFuture<Placement> restoreCustomer(
+            String customerId, List<Operation> puts, RestoreOptions options) {
+        return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts, options), decoder::decodePlacement);
     }
 
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */

@@ -145,8 +145,12 @@ final class RequestEncoder {
         return new Slice().wrap(command.build().toByteArray());
     }
 
-    Slice encodeRestore(String customerId, List<Operation> puts) {
-        RestoreRecords.Builder restore = RestoreRecords.newBuilder().setCustomerId(customerId);
+    Slice encodeRestore(String customerId, List<Operation> puts, RestoreOptions options) {
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder()
+                .setCustomerId(customerId)
+                .setPreviousEpoch(options.previousEpoch())
+                .setHasMore(options.hasMore())
+                .setAcceptsLostKeys(options.acceptsLostKeys());
         for (Operation put : puts) {
             ProtoWriter writer = new ProtoWriter(put.getEncodedBytes());
             put.writeFields(writer);

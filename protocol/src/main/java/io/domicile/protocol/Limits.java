@@ -15,7 +15,7 @@ public final class Limits {
     /** Bounds the keys and values of a transaction, and separately the values of its result. */
     public static final int MAX_TRANSACTION_BYTES = 8 << 20;
 
-    /** A restore replaces a damaged customer with at most this many records, of {@link #MAX_TRANSACTION_BYTES}. */
+    /** One part of a restore has at most this many records, of {@link #MAX_TRANSACTION_BYTES}. */
     public static final int MAX_RESTORED_RECORDS = 10_000;
 
     public static final int MAX_SCAN_RECORDS = 10_000;

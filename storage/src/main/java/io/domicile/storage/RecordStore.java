@@ -183,6 +183,15 @@ public interface RecordStore extends AutoCloseable {
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor);
 
     /**
+     * Visits the readable records from {@code fromKey} on in descending order, until {@code visitor} returns false. It
+     * also reads a damaged customer, and cannot run as a trial. The visitor must not call the store.
+     *
+     * @return false if a record may be missing or outdated: some data of the range is unreadable, or the customer's
+     *     mark comes from {@link #markCustomerDamaged} or from a store of version 4 or earlier
+     */
+    boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor);
+
+    /**
      * Returns whether {@link #scanSlice} finds the whole delta from the header of {@code baseSequence}. It can become false
      * between two slices, when the store drops deletion markers.
      */

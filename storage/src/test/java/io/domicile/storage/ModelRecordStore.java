@@ -241,6 +241,20 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+        Customer customer = customers.get(digest);
+        if (customer != null) {
+            for (StoredRecord record :
+                    customer.records.tailMap(fromKey, true).descendingMap().values()) {
+                if (!visitor.test(record)) {
+                    break;
+                }
+            }
+        }
+        return !isCustomerDamaged(digest);
+    }
+
+    @Override
     public boolean hasDelta(Digest digest, long baseSequence) {
         return false;
     }

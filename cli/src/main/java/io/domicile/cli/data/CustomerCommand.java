@@ -1,6 +1,7 @@
 package io.domicile.cli.data;
 
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.ConfirmationOption;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
@@ -16,7 +17,6 @@ import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -129,13 +129,23 @@ public final class CustomerCommand {
     @Command(
             name = "restore",
             description =
-                    "Replace the records of a customer who is damaged on every replica, or has a gap, with those of an export.")
+                    "Replace the records of a customer who is quarantined, or damaged on every replica, with those of an export.")
     void restoreCustomer(
             @Mixin CustomerOptions customer,
-            @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file) {
+            @Parameters(index = "1", paramLabel = "FILE", description = "The export; - for stdin.") Path file,
+            @Mixin ConfirmationOption confirmation) {
         try (Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
-            long recordCount = new CustomerRestorer(router, customer.id).restoreRecords(console, file);
-            console.printResult(Map.of("record_count", recordCount), () -> "restored " + recordCount + " records");
+            CustomerRestorer.Result result = new CustomerRestorer(
+                            router, customer.id, confirmation::requireConfirmation)
+                    .restoreRecords(console, file);
+            console.printResult(
+                    result,
+                    () -> "restored %d records; %s"
+                            .formatted(
+                                    result.recordCount(),
+                                    result.hasLostKeys()
+                                            ? "some idempotency keys may be lost"
+                                            : "all idempotency keys are kept"));
         }
     }
 

@@ -9,6 +9,7 @@ import io.domicile.cli.console.Problems;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.client.RestoreOptions;
 import io.domicile.protocol.Limits;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
@@ -19,42 +20,48 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Replaces the records of a customer who is damaged on every replica with its lines of an export. */
+/**
+ * Replaces the records of a quarantined or damaged customer with its lines of an export. The nodes refuse the customer
+ * from the first part of the restore to the last.
+ */
 public final class CustomerRestorer {
+    /** @param hasLostKeys the operator has accepted that idempotency keys may be lost */
+    public record Result(long recordCount, boolean hasLostKeys) {}
+
+    /** Sends one part, and returns the customer's new epoch. */
+    interface PartSender {
+        long sendPart(List<Operation> puts, RestoreOptions options);
+    }
+
     private final String customerId;
-    private final Consumer<List<Operation>> restoreSender;
-    private final Consumer<ImportWindow.Batch> transactionSender;
+    private final PartSender sender;
+    private final Consumer<String> confirmer;
     private final List<Operation> pendingPuts = new ArrayList<>();
     private long pendingBytes;
     private long recordCount;
     private boolean hasLine;
-    private boolean isReplaced;
+    private boolean acceptsLostKeys;
 
-    /** The customer's lines before this one are in {@link #pendingPuts}, or have been written. */
-    private long nextLineNumber = 1;
+    /** The result of the previous part, or 0. */
+    private long epoch;
 
-    public CustomerRestorer(Router router, String customerId) {
+    /** {@code confirmer} receives the description of a loss, and throws unless the operator accepts it. */
+    public CustomerRestorer(Router router, String customerId, Consumer<String> confirmer) {
         this(
                 customerId,
-                puts -> router.route(customerId, client -> client.restoreCustomer(customerId, puts)),
-                batch -> ConditionalPuts.writeRecords(
-                        (operations, options) -> Retries.sendRequest(() ->
-                                router.route(customerId, client -> client.transact(customerId, operations, options))),
-                        batch.keys(),
-                        batch.operations()));
+                (puts, options) -> Retries.sendRequest(() ->
+                                router.route(customerId, client -> client.restoreCustomer(customerId, puts, options)))
+                        .epoch(),
+                confirmer);
     }
 
-    CustomerRestorer(
-            String customerId,
-            Consumer<List<Operation>> restoreSender,
-            Consumer<ImportWindow.Batch> transactionSender) {
+    CustomerRestorer(String customerId, PartSender sender, Consumer<String> confirmer) {
         this.customerId = customerId;
-        this.restoreSender = restoreSender;
-        this.transactionSender = transactionSender;
+        this.sender = sender;
+        this.confirmer = confirmer;
     }
 
-    /** Returns the number of records. Those beyond the limits of one restore follow it as ordinary writes. */
-    public long restoreRecords(Console console, Path exportFile) {
+    public Result restoreRecords(Console console, Path exportFile) {
         try {
             // A pipe can be read only once, so its lines are validated while they are restored.
             if (Files.isRegularFile(exportFile)) {
@@ -62,8 +69,8 @@ public final class CustomerRestorer {
             }
             readBatches(console, exportFile, this::addBatch);
             requireArgument(hasLine, "the file has no line of the customer");
-            replaceRecords();
-            return recordCount;
+            sendPart(/* hasMore= */ false);
+            return new Result(recordCount, acceptsLostKeys);
         } catch (CommandException | DomicileException | IOException e) {
             ProblemJson problem = Problems.create(e);
             throw new CommandException(problem.code(), problem.detail() + "; " + describeOutcome(e), e);
@@ -88,37 +95,42 @@ public final class CustomerRestorer {
     }
 
     private String describeOutcome(Exception failure) {
-        String advice = ("copy this customer's lines from line %d on, if any, into a new file and 'import' that file;"
-                        + " importing the whole export would overwrite the newer records of every customer in it")
-                .formatted(nextLineNumber);
-        if (isReplaced) {
-            return "the restore is incomplete: " + advice;
+        ErrorCode code = failure instanceof DomicileException e ? e.getCode() : null;
+        if (code == ErrorCode.OUTCOME_UNKNOWN) {
+            return "the restore may have taken effect; repeat the command if the customer is still refused";
+        } else if (epoch == 0) {
+            return "nothing was changed";
         }
-        return failure instanceof DomicileException e && e.getCode() == ErrorCode.OUTCOME_UNKNOWN
-                ? "the restore may have taken effect, so repeat the command; if the customer is then intact, " + advice
-                : "nothing was changed";
+        return code == ErrorCode.CONDITION_FAILED
+                ? "no record of this restore is served"
+                : "the restore is incomplete, and the customer is refused until the command is repeated";
     }
 
     private void addBatch(ImportWindow.Batch batch) {
-        List<Operation> puts = batch.operations();
         hasLine = true;
-        recordCount += puts.size();
-        pendingBytes += batch.countBytes();
-        if (!isReplaced
-                && pendingBytes <= Limits.MAX_TRANSACTION_BYTES
-                && pendingPuts.size() + puts.size() <= Limits.MAX_RESTORED_RECORDS) {
-            pendingPuts.addAll(puts);
-        } else if (!puts.isEmpty()) {
-            replaceRecords();
-            transactionSender.accept(batch);
+        for (Operation put : batch.operations()) {
+            if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS
+                    || pendingBytes + put.getEncodedBytes() > Limits.MAX_TRANSACTION_BYTES) {
+                sendPart(/* hasMore= */ true);
+            }
+            pendingPuts.add(put);
+            pendingBytes += put.getEncodedBytes();
+            recordCount++;
         }
-        nextLineNumber = batch.lineNumbers().getLast() + 1;
     }
 
-    private void replaceRecords() {
-        if (!isReplaced) {
-            restoreSender.accept(pendingPuts);
-            isReplaced = true;
+    private void sendPart(boolean hasMore) {
+        try {
+            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, /* acceptsLostKeys= */ false));
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.RECORDS_DAMAGED) {
+                throw e;
+            }
+            confirmer.accept(e.getDetail());
+            acceptsLostKeys = true;
+            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, acceptsLostKeys));
         }
+        pendingPuts.clear();
+        pendingBytes = 0;
     }
 }

@@ -7,6 +7,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.client.RestoreOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,11 +28,10 @@ class CustomerRestorerTest {
             .mapToObj("{\"customer\": \"eu:ada\", \"key\": \"%d\", \"value\": \"1\"}\n"::formatted)
             .collect(Collectors.joining());
     private static final String TRUNCATED_LINE = "{\"customer\": \"eu:bob\"";
-    private static final Consumer<List<Operation>> TIMEOUT = _ -> {
-        throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
-    };
 
     private final List<Operation> writtenPuts = new ArrayList<>();
+    private final List<RestoreOptions> sentOptions = new ArrayList<>();
+    private final List<String> confirmedLosses = new ArrayList<>();
     private final Console console = new Console(
             new ByteArrayInputStream((EXPORT + TRUNCATED_LINE).getBytes(StandardCharsets.UTF_8)),
             System.out,
@@ -43,48 +42,74 @@ class CustomerRestorerTest {
 
     @Test
     void validatesWholeFileBeforeFirstWrite() {
-        assertThatThrownBy(() -> restoreFile(EXPORT + TRUNCATED_LINE, writtenPuts::addAll, writtenPuts::addAll))
+        assertThatThrownBy(() -> restoreFile(EXPORT + TRUNCATED_LINE, this::acceptPart))
                 .hasMessageContainingAll("line 40001", "nothing was changed");
-        assertThat(writtenPuts).isEmpty();
+        assertThat(sentOptions).isEmpty();
     }
 
     @Test
-    void restoresOnlyTheCustomersLines() throws IOException {
+    void restoresOnlyTheCustomersLinesInChainedParts() throws IOException {
         String otherLine = TRUNCATED_LINE + ", \"key\": \"balance\", \"value\": \"1\"}";
 
-        assertThat(restoreFile(EXPORT + otherLine, writtenPuts::addAll, writtenPuts::addAll))
-                .isEqualTo(RECORD_COUNT);
+        assertThat(restoreFile(EXPORT + otherLine, this::acceptPart))
+                .isEqualTo(new CustomerRestorer.Result(RECORD_COUNT, false));
+        assertThat(writtenPuts).hasSize(RECORD_COUNT);
+        assertThat(sentOptions).map(RestoreOptions::previousEpoch).containsExactly(0L, 1L, 2L, 3L);
+        assertThat(sentOptions).map(RestoreOptions::hasMore).containsExactly(true, true, true, false);
+        assertThat(confirmedLosses).isEmpty();
+    }
+
+    @Test
+    void startsNewPartAtByteLimit() throws IOException {
+        String export = IntStream.range(0, 3)
+                .mapToObj(index -> "{\"customer\": \"eu:ada\", \"key\": \"%d\", \"value\": \"%s\"}\n"
+                        .formatted(index, "x".repeat(3 << 20)))
+                .collect(Collectors.joining());
+
+        restoreFile(export, this::acceptPart);
+
+        assertThat(sentOptions).map(RestoreOptions::hasMore).containsExactly(true, false);
+    }
+
+    @Test
+    void sendsNoLastPartAfterBadLineInPipe() {
+        CustomerRestorer restorer = new CustomerRestorer("eu:ada", this::acceptPart, confirmedLosses::add);
+
+        assertThatThrownBy(() -> restorer.restoreRecords(console, Path.of("-")))
+                .hasMessageContainingAll("line 40001", "refused until the command is repeated");
+        assertThat(sentOptions).isNotEmpty().allMatch(RestoreOptions::hasMore);
+    }
+
+    @Test
+    void reportsUnknownOutcome() {
+        assertThatThrownBy(() -> restoreFile(EXPORT, (_, _) -> {
+                    throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+                }))
+                .hasMessageContainingAll("may have taken effect", "repeat the command");
+    }
+
+    @Test
+    void acceptsLostKeysOnlyAfterConfirmation() throws IOException {
+        CustomerRestorer.Result result = restoreFile(EXPORT, (puts, options) -> {
+            if (options.previousEpoch() == 0 && !options.acceptsLostKeys()) {
+                throw new DomicileException(ErrorCode.RECORDS_DAMAGED, "keys are lost");
+            }
+            assertThat(confirmedLosses).containsExactly("keys are lost");
+            return acceptPart(puts, options);
+        });
+
+        assertThat(result).isEqualTo(new CustomerRestorer.Result(RECORD_COUNT, true));
         assertThat(writtenPuts).hasSize(RECORD_COUNT);
     }
 
-    @Test
-    void namesRemainingLinesAfterBadLineInPipe() {
-        CustomerRestorer restorer =
-                new CustomerRestorer("eu:ada", writtenPuts::addAll, batch -> writtenPuts.addAll(batch.operations()));
-
-        assertThatThrownBy(() -> restorer.restoreRecords(console, Path.of("-")))
-                .hasMessageContainingAll(
-                        "incomplete", "this customer's lines from line " + (writtenPuts.size() + 1) + " on");
+    private long acceptPart(List<Operation> puts, RestoreOptions options) {
+        writtenPuts.addAll(puts);
+        sentOptions.add(options);
+        return sentOptions.size();
     }
 
-    @Test
-    void namesRemainingLinesAfterFailedWrite() {
-        assertThatThrownBy(() -> restoreFile(EXPORT, writtenPuts::addAll, TIMEOUT))
-                .hasMessageContainingAll(
-                        "incomplete", "this customer's lines from line " + (writtenPuts.size() + 1) + " on");
-    }
-
-    @Test
-    void reportsUnknownOutcomeOfReplacement() {
-        assertThatThrownBy(() -> restoreFile(EXPORT, TIMEOUT, writtenPuts::addAll))
-                .hasMessageContainingAll("may have taken effect", "this customer's lines from line 9985 on");
-        assertThat(writtenPuts).isEmpty();
-    }
-
-    private long restoreFile(
-            String text, Consumer<List<Operation>> restoreSender, Consumer<List<Operation>> transactionSender)
-            throws IOException {
-        return new CustomerRestorer("eu:ada", restoreSender, batch -> transactionSender.accept(batch.operations()))
+    private CustomerRestorer.Result restoreFile(String text, CustomerRestorer.PartSender sender) throws IOException {
+        return new CustomerRestorer("eu:ada", sender, confirmedLosses::add)
                 .restoreRecords(console, Files.writeString(directory.resolve("export"), text));
     }
 }

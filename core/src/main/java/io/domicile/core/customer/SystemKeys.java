@@ -19,6 +19,9 @@ public final class SystemKeys {
 
     public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
 
+    /** No stored result has a lower key. */
+    public static final ByteString FIRST_RESULT = ByteString.copyFrom(new byte[] {PREFIX, 'i'});
+
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
     public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
 

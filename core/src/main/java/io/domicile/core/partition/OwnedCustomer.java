@@ -1,7 +1,6 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
@@ -17,8 +16,6 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.LogPriority;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,23 +210,6 @@ public final class OwnedCustomer {
 
     public @Nullable StoredRecord getAppliedRecord(ByteString key) {
         return recordsLost ? null : customers.getStore().getRecord(getDigest(), key);
-    }
-
-    /** Lists the applied results that have not expired, or returns null if they exceed {@code maxBytes}. */
-    public @Nullable List<StoredRecord> listStoredResults(long maxBytes) {
-        List<StoredRecord> results = new ArrayList<>();
-        long watermarkMillis = getNextHeader().getWatermarkMillis();
-        long[] byteCount = {0};
-        if (!recordsLost) {
-            customers.getStore().scanRecords(getDigest(), SystemKeys.FIRST, null, false, record -> {
-                if (record.getExpiresAtMillis() > watermarkMillis) {
-                    results.add(record);
-                    byteCount[0] += record.getSerializedSize();
-                }
-                return byteCount[0] <= maxBytes;
-            });
-        }
-        return byteCount[0] <= maxBytes ? results : null;
     }
 
     /** Returns the record as of the last proposal. */

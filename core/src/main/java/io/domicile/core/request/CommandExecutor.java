@@ -15,12 +15,14 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -151,6 +153,16 @@ public final class CommandExecutor {
         } else if (request.hasRestoreRecords() && store.isCustomerDamaged(customer.getDigest())) {
             // It waits until every other replica has said whether it can repair the customer.
             return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);
+        } else if (Quarantine.getReason(customer.getPlacement())
+                        == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE
+                && Requests.needsIntactRecords(request.toMessage())) {
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
+            responses.sendResponse(
+                    responder,
+                    request.getCallId(),
+                    Failures.create(
+                            FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                            "a restore of the customer is unfinished; an operator must run 'customer restore' to its end, or 'customer erase'"));
         } else if (customer.getPlacement().getHasGap() && !acceptsGap(request.toMessage())) {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(responder, request.getCallId(), Failures.describeGap());

@@ -28,10 +28,8 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -140,46 +138,6 @@ final class PlacementCommands {
                 .setKey(SystemKeys.CUSTOMER_ID)
                 .setVersion(change.getHeader().getVersion() + 1)
                 .setValue(ByteString.copyFromUtf8(command.getCustomerId())));
-        return describe(placement);
-    }
-
-    /** Replaces all records in one change, and aborts a move that may have copied the damaged ones. */
-    Response.Builder restoreRecords(OwnedCustomer customer, RestoreRecords command, Change.Builder change) {
-        if (!customer.hasLostRecords() && !customer.getPlacement().getHasGap()) {
-            return Failures.create(
-                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
-                    "the customer's records are not known to be damaged, so they were not replaced");
-        }
-        List<StoredRecord> results = customer.listStoredResults(Limits.MAX_TRANSACTION_BYTES);
-        if (results == null) {
-            return Failures.create(
-                    FailureCode.FAILURE_CODE_TOO_LARGE,
-                    "the stored results of the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES
-                            + " bytes; repeat the restore when they have expired");
-        }
-        counters.count(Counter.CUSTOMERS_RESTORED);
-        long version = change.getHeader().getVersion() + 1;
-        Placement placement = customer.getPlacement().toBuilder()
-                .setEpoch(customer.getPlacement().getEpoch() + 1)
-                .clearIntactSequence()
-                .clearHasGap()
-                .build();
-        change.setClear(true)
-                .addAllMutations(results)
-                .getHeaderBuilder()
-                .setVersion(version)
-                .setPlacement(placement);
-        command.getOperationsList()
-                .forEach(put -> change.addMutations(StoredRecord.newBuilder()
-                        .setKey(put.getKey())
-                        .setValue(put.getValue())
-                        .setVersion(version)));
-        change.addMutations(
-                StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(command.getCustomerIdBytes()));
-        Move undecided = Moves.findUndecided(placement);
-        if (undecided != null) {
-            Moves.abort(change, placement, undecided);
-        }
         return describe(placement);
     }
 

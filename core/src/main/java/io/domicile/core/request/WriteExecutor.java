@@ -65,6 +65,7 @@ final class WriteExecutor {
     private final RecordStore store;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
+    private final RestoreCommand restores;
     private final ResponseWriter responses;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final HeaderView header = new HeaderView();
@@ -88,6 +89,7 @@ final class WriteExecutor {
         this.deduplicator = deduplicator;
         this.placements = placements;
         this.responses = responses;
+        restores = new RestoreCommand(counters, store, placements);
     }
 
     /** Returns false if the request must run again, because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */
@@ -251,7 +253,7 @@ final class WriteExecutor {
         Response.Builder answer = switch (command.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
             case REHOME -> placements.rehome(customer, command, change);
-            case RESTORE_RECORDS -> placements.restoreRecords(customer, command.getRestoreRecords(), change);
+            case RESTORE_RECORDS -> restores.restorePart(customer, command.getRestoreRecords(), change);
             default -> placements.startMove(customer, command, change);
         };
         if (answer.hasFailure()) {

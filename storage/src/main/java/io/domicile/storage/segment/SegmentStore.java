@@ -298,6 +298,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+        return reader.salvageRecords(digest, fromKey, visitor);
+    }
+
+    @Override
     public boolean hasDelta(Digest digest, long baseSequence) {
         return reader.hasDelta(digest, baseSequence);
     }
@@ -450,7 +455,7 @@ public final class SegmentStore implements RecordStore {
     public void markCustomerDamaged(Digest digest) {
         Customer customer = index.find(digest);
         if (customer != null) {
-            damage.markCustomer(customer);
+            damage.markOutdated(customer);
         }
     }
 

@@ -248,13 +248,13 @@ final class StoreRecovery {
                 log.getSegment(extent).countExtent(extent, 1);
             }
             if (descriptor.damaged()) {
-                damage.setDamaged(customer, true);
+                damage.setDamaged(customer, descriptor.mayLackChanges());
             }
         } else {
             damageMarker.create();
             buffer.setPending(buffer.createChanges(customer, header.getGeneration(), true));
             buffer.queueErasure(customer);
-            damage.setDamaged(customer, true);
+            damage.setDamaged(customer, /* mayLackChanges= */ true);
         }
         headerCache.putHeader(customer, header);
         if (header.hasUnfinishedMoves()) {

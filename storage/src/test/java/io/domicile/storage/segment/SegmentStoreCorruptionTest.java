@@ -208,7 +208,8 @@ class SegmentStoreCorruptionTest {
     @Test
     void everyFlippedBitOfFooterEntryIsCorrected() {
         Slice header = Slice.copyOf(createHeader(7, 3).toByteString());
-        Descriptor descriptor = new Descriptor(createDigest(1), 3, header, new long[] {1, 2, 3}, 4, 5, true, true);
+        Descriptor descriptor =
+                new Descriptor(createDigest(1), 3, header, new long[] {1, 2, 3}, 4, 5, true, true, true);
         byte[] entry = new byte[descriptor.computeLengthBytes()];
         descriptor.writeTo(entry, 0);
         FooterEntry.setChecksum(entry, 0, 9);

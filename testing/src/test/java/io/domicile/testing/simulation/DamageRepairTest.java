@@ -23,6 +23,8 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -199,6 +201,81 @@ class DamageRepairTest {
 
             assertThat(script.await(response)).matches(Response::hasPlacement);
             assertThat(readReplica(script, script.getNode(EU, 1), "large")).isEqualTo("exported");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreKeepsReadableIdempotencyKeys(boolean damagesOtherKey) {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            Request payment = script
+                    .createTransaction(script.createOperation(OperationType.OPERATION_TYPE_ADD, "balance")
+                            .setAmount(1))
+                    .toBuilder()
+                    .setIdempotencyKey(ByteString.copyFromUtf8("payment"))
+                    .build();
+            Response firstResult = script.call(EU, payment);
+            if (damagesOtherKey) {
+                // The stored result of this transaction has the value too.
+                Request.Builder write = script.createPut("large", VALUE).toBuilder()
+                        .setIdempotencyKey(ByteString.copyFromUtf8("other"));
+                write.getTransactionBuilder()
+                        .addOperations(script.createOperation(OperationType.OPERATION_TYPE_GET, "large"));
+                script.call(EU, write.build());
+            }
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            Request.Builder restore = createRestore(script);
+
+            if (damagesOtherKey) {
+                assertThat(script.await(script.startUnrecordedCall(restore.build()))
+                                .getFailure()
+                                .getDetail())
+                        .contains("the damaged data may hold idempotency keys");
+                restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+            }
+            assertThat(script.await(script.startUnrecordedCall(restore.build())))
+                    .matches(Response::hasPlacement);
+
+            assertThat(script.await(script.startUnrecordedCall(payment)).getTransaction())
+                    .isEqualTo(firstResult.getTransaction());
+        });
+    }
+
+    @Test
+    void restoreKeepsNewestKeysWhoseResultsFit() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            script.write(EU, "read", "x".repeat(3 << 20));
+            List<Request> writes = Stream.of("b", "c", "a")
+                    .map(key -> {
+                        Request.Builder write = script.createPut("key", key).toBuilder()
+                                .setIdempotencyKey(ByteString.copyFromUtf8(key));
+                        write.getTransactionBuilder()
+                                .addOperations(script.createOperation(OperationType.OPERATION_TYPE_GET, "read"));
+                        return write.build();
+                    })
+                    .toList();
+            ToLongFunction<Request> sendWrite = write -> script.await(script.startUnrecordedCall(write))
+                    .getTransaction()
+                    .getVersion();
+            long[] versions = writes.stream().mapToLong(sendWrite).toArray();
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            Request.Builder restore = createRestore(script);
+
+            assertThat(script.await(script.startUnrecordedCall(restore.build()))
+                            .getFailure()
+                            .getDetail())
+                    .contains("exceed 8388608 bytes");
+            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+            assertThat(script.await(script.startUnrecordedCall(restore.build())))
+                    .matches(Response::hasPlacement);
+
+            assertThat(sendWrite.applyAsLong(writes.get(2))).isEqualTo(versions[2]);
+            assertThat(sendWrite.applyAsLong(writes.get(1))).isEqualTo(versions[1]);
+            assertThat(sendWrite.applyAsLong(writes.get(0))).isGreaterThan(versions[2]);
         });
     }
 

@@ -17,6 +17,8 @@ final class InvariantViolation extends AssertionError {
         MEMBERSHIP,
         PROTOCOL,
         RECOVERY,
+        /** A restored customer is served only with all records of one restore. */
+        RESTORE,
         LIVENESS,
         HISTORY
     }

@@ -184,6 +184,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+        return delegate.salvageRecords(digest, fromKey, visitor);
+    }
+
+    @Override
     public boolean hasDelta(Digest digest, long baseSequence) {
         return delegate.hasDelta(digest, baseSequence);
     }

@@ -193,6 +193,12 @@ enum PlantedBug {
             "",
             Invariant.REPLICAS_AGREE,
             Invariant.HISTORY),
+    UNFINISHED_RESTORE_SERVED("core.request.RestoreCommand", "if (part.getHasMore())", "if (false)", Invariant.RESTORE),
+    RESTORES_MIXED(
+            "core.request.RestoreCommand",
+            "placement.getEpoch() != part.getPreviousEpoch()",
+            "false",
+            Invariant.RESTORE),
     RETRY_APPLIED_TWICE(
             "core.request.Deduplicator",
             "createdAtMillis <= header.getLatestRequestMillis()",

@@ -33,6 +33,9 @@ final class Simulation {
     }
 
     private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
+    private static final double RESTORE_PROBABILITY = 0.15;
+    private static final int RESTORE_FAULT_MILLIS = 3_000;
+    private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
 
     private final Environment environment;
     private final Recorder recorder;
@@ -120,6 +123,9 @@ final class Simulation {
             liveness.awaitEqualReplicas();
             liveness.awaitSettledCluster();
         }
+        if (Draws.drawChance(environment.createRandom("restore"), RESTORE_PROBABILITY)) {
+            runRestores(cluster, faults, liveness);
+        }
         cluster.nodes.forEach(SimulatedNode::collectCounters);
         // Checksums reveal all injected damage, so a mismatch is a divergence, which the scrubber's repair would hide.
         long mismatchCount = environment.getCounters().get("shard.scrub_mismatches");
@@ -165,6 +171,22 @@ final class Simulation {
         workload.stop();
         faults.healAll();
         liveness.awaitSettledCluster();
+    }
+
+    private void runRestores(Cluster cluster, FaultInjector faults, LivenessChecker liveness) {
+        environment.trace(TraceLevel.EVENTS, () -> "PHASE: each customer is damaged in all regions, and restored");
+        List<RestoreChecker> checkers = cluster.monitor.customers.stream()
+                .filter(customer -> cluster.monitor.getTracker(customer).getOwner() != TrackedMove.NOWHERE)
+                .map(customer -> new RestoreChecker(cluster, customer, liveness.awaitRecords(customer)))
+                .toList();
+        faults.resumeFaults();
+        environment.events.runForMillis(RESTORE_FAULT_MILLIS / 2);
+        checkers.forEach(RestoreChecker::start);
+        environment.events.runForMillis(RESTORE_FAULT_MILLIS);
+        faults.healAll();
+        checkers.forEach(checker -> liveness.waitUntilResolved(RESTORE_TIMEOUT_MILLIS, checker::findObstacle));
+        liveness.awaitSettledCluster();
+        liveness.awaitEqualReplicas();
     }
 
     private void checkLogLine(String line) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param deltaFloorSequence the extents show, by their versions, every key that has changed after this sequence number
  * @param everRemoved the customer was removed once, so its generations have restarted
  * @param damaged the extents do not hold the records that belong to the header
+ * @param mayLackChanges with {@code damaged}: the intact blocks may be outdated too. Its flag has the opposite meaning,
+ *     because stores before version 5 did not record the cause of the damage.
  */
 // The array is immutable by convention, and descriptors are never compared.
 @SuppressWarnings("ArrayRecordComponent")
@@ -29,7 +31,8 @@ public record Descriptor(
         long shadowedBytes,
         long deltaFloorSequence,
         boolean everRemoved,
-        boolean damaged) {
+        boolean damaged,
+        boolean mayLackChanges) {
     private static final int FIXED_BODY_BYTES = 28;
 
     /** The length for a customer that was removed. */
@@ -38,6 +41,7 @@ public record Descriptor(
     private static final int EVER_REMOVED = 1;
     private static final int DAMAGED = 2;
     private static final int HAS_DELTA_FLOOR = 4;
+    private static final int HAS_ALL_CHANGES = 8;
     private static final int NO_HEADER = -1;
 
     public static Descriptor decode(FooterEntry entry) {
@@ -65,7 +69,8 @@ public record Descriptor(
                 shadowedBytes,
                 deltaFloorSequence,
                 (flags & EVER_REMOVED) != 0,
-                (flags & DAMAGED) != 0);
+                (flags & DAMAGED) != 0,
+                (flags & (DAMAGED | HAS_ALL_CHANGES)) == DAMAGED);
     }
 
     public @Nullable CustomerHeader header() {
@@ -85,7 +90,8 @@ public record Descriptor(
         body.putLong(shadowedBytes)
                 .putInt(extents.length)
                 .putInt(encodedHeader == null ? NO_HEADER : encodedHeader.getLength());
-        body.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? DAMAGED : 0) | HAS_DELTA_FLOOR)
+        int damageFlags = mayLackChanges ? DAMAGED : DAMAGED | HAS_ALL_CHANGES;
+        body.putInt((everRemoved ? EVER_REMOVED : 0) | (damaged ? damageFlags : 0) | HAS_DELTA_FLOOR)
                 .putLong(deltaFloorSequence);
         for (long extent : extents) {
             body.putLong(extent);

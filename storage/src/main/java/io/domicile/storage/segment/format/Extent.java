@@ -134,10 +134,13 @@ public final class Extent {
 
     /** Returns whether the first key of the block is greater than {@code key}. */
     public boolean startsAfter(int blockIndex, byte[] key) {
+        return compareFirstKey(blockIndex, key) > 0;
+    }
+
+    public int compareFirstKey(int blockIndex, byte[] key) {
         int keyOffset = blockIndex == 0 ? getKeysOffset() : getKeyEnd(blockIndex - 1);
         return Arrays.compareUnsigned(
-                        bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex), key, 0, key.length)
-                > 0;
+                bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex), key, 0, key.length);
     }
 
     /** Returns the last block that does not start after {@code key}, or the first block if there is none. */

@@ -24,6 +24,9 @@ public final class Changes {
     /** {@link Customer#isDamaged} when a step took these changes. */
     public boolean damaged;
 
+    /** {@link DamageTracker#mayLackChanges} when a step took these changes. */
+    public boolean mayLackChanges;
+
     public Memtable memtable;
 
     /** Set only while a step has these changes. {@link #memtable} lacks the nodes until a read needs them. */

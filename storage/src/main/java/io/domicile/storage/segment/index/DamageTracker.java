@@ -23,6 +23,10 @@ public final class DamageTracker {
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final NavigableSet<Digest> damagedDigests = new TreeSet<>();
+
+    /** The damaged customers whose intact blocks may be outdated. */
+    private final Set<Digest> outdatedDigests = new TreeSet<>();
+
     private final Set<Segment> damagedSegments = new LinkedHashSet<>();
 
     /** Their footers are intact, so nothing waits for their rewrite. After an upgrade they can be the whole store. */
@@ -50,18 +54,24 @@ public final class DamageTracker {
     }
 
     /** Sets the mark in memory. The caller makes it durable. */
-    public void setDamaged(Customer customer, boolean damaged) {
-        customer.setDamaged(damaged);
-        if (damaged) {
-            damagedDigests.add(customer.getDigest());
-        } else {
-            damagedDigests.remove(customer.getDigest());
+    public void setDamaged(Customer customer, boolean mayLackChanges) {
+        customer.setDamaged(true);
+        damagedDigests.add(customer.getDigest());
+        if (mayLackChanges) {
+            outdatedDigests.add(customer.getDigest());
         }
+    }
+
+    /** Returns whether the customer is damaged in a way that no checksum shows. */
+    public boolean mayLackChanges(Customer customer) {
+        return customer.isDamaged() && outdatedDigests.contains(customer.getDigest());
     }
 
     /** Clears the mark. The next purge overwrites the replaced extents, and the cleaner the dead data around them. */
     public void markRepaired(Customer customer) {
-        setDamaged(customer, false);
+        customer.setDamaged(false);
+        damagedDigests.remove(customer.getDigest());
+        outdatedDigests.remove(customer.getDigest());
         buffer.queueErasure(customer);
         repairedExtents.addElements(repairedExtents.size(), customer.extents);
     }
@@ -69,7 +79,15 @@ public final class DamageTracker {
     public void markCustomer(Customer customer) {
         if (customer.isPresent() && !customer.isDamaged()) {
             queueDescriptor(customer);
-            setDamaged(customer, true);
+            setDamaged(customer, /* mayLackChanges= */ false);
+        }
+    }
+
+    /** Marks a customer whose records do not match its header, although their checksums may be valid. */
+    public void markOutdated(Customer customer) {
+        if (customer.isPresent() && !mayLackChanges(customer)) {
+            queueDescriptor(customer);
+            setDamaged(customer, /* mayLackChanges= */ true);
         }
     }
 

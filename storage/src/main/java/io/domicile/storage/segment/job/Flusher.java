@@ -75,6 +75,7 @@ public final class Flusher {
             customer.flushing = changes;
             changes.header = customer.isPresent() ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
             changes.damaged = customer.isDamaged();
+            changes.mayLackChanges = damage.mayLackChanges(customer);
             batch.add(changes);
             long[] extents = customer.extents;
             int firstIndex = estimateFirstMergedExtent(changes);
@@ -206,7 +207,8 @@ public final class Flusher {
                         shadowedBytes,
                         deltaFloorSequence,
                         customer.wasEverRemoved(),
-                        changes.damaged),
+                        changes.damaged,
+                        changes.mayLackChanges),
                 replaced);
     }
 

@@ -242,7 +242,8 @@ public final class Merger implements Job {
                         shadowedBytes,
                         Math.max(previous.deltaFloorSequence(), merge.deltaFloorSequence),
                         customer.wasEverRemoved(),
-                        previous.damaged()),
+                        previous.damaged(),
+                        previous.mayLackChanges()),
                 input);
     }
 }

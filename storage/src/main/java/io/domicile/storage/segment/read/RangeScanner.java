@@ -111,6 +111,18 @@ final class RangeScanner {
         return new ScannedSlice(null, overheadBytes + cursor.getConsumedBytes());
     }
 
+    /** Implements {@code RecordStore.salvageRecords}, and returns false if it has skipped unreadable data. */
+    boolean salvageRecords(Customer customer, byte[] fromKey, Predicate<EncodedRecord> visitor) {
+        MergingCursor cursor = MergingCursor.createSalvaging(extentReader, fromKey);
+        buffer.prepareScan(customer);
+        customer.addSourcesTo(cursor);
+        EncodedRecord record = cursor.readNext();
+        while (record != null && record.compareKey(fromKey) >= 0 && (record.isDeleted() || visitor.test(record))) {
+            record = cursor.readNext();
+        }
+        return !cursor.hasSkippedData();
+    }
+
     boolean hasDelta(Customer customer, long baseSequence) {
         buffer.prepareScan(customer);
         return customer.hasDelta(baseSequence);

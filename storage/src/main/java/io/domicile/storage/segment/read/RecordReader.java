@@ -219,6 +219,21 @@ public final class RecordReader implements AutoCloseable {
         return slice[0];
     }
 
+    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+        Customer customer = index.find(digest);
+        if (customer == null || !customer.isPresent()) {
+            return true;
+        }
+        boolean isReadable = readLayers(
+                customer,
+                true,
+                () -> scanner.salvageRecords(customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
+        if (!isReadable) {
+            damage.markCustomer(customer);
+        }
+        return isReadable && !damage.mayLackChanges(customer);
+    }
+
     public boolean hasDelta(Digest digest, long baseSequence) {
         Customer customer = index.find(digest);
         if (customer == null || !customer.isPresent() || customer.isDamaged()) {

@@ -140,6 +140,12 @@ public final class ExtentReader {
         return new Block(block.getArray(), block.getOffset(), block.getEndOffset());
     }
 
+    /** Returns whether a block is too large to have a second record. No release has used more than the default size. */
+    boolean hasOneRecord(Extent extent, int blockIndex) {
+        int maxBytes = Math.max(settings.blockBytes(), SegmentStoreSettings.DEFAULT.blockBytes()) + Integer.BYTES;
+        return extent.getBlockEnd(blockIndex) - extent.getBlockStart(blockIndex) > maxBytes;
+    }
+
     /** Makes the publication of the running step forget extents, which must precede their erasure and the reuse of their addresses. */
     public void queueEvictions(long[] addresses) {
         queuedEvictions.addElements(queuedEvictions.size(), addresses);

@@ -31,12 +31,26 @@ public final class MergingCursor implements RecordCursor {
     private final boolean reverse;
     private long consumedBytes;
     private long minVersion;
+    private byte @Nullable [] minSalvagedKey;
+    private boolean hasSkippedData;
 
     /** Ascends from {@code startKey} inclusive, or descends from it exclusive. A null key is above all keys. */
     public MergingCursor(ExtentReader reader, byte @Nullable [] startKey, boolean reverse) {
         this.reader = reader;
         this.startKey = startKey;
         this.reverse = reverse;
+    }
+
+    /** Returns a descending cursor that skips unreadable data. Its records below {@code minKey} have no meaning. */
+    public static MergingCursor createSalvaging(ExtentReader reader, byte[] minKey) {
+        MergingCursor cursor = new MergingCursor(reader, null, true);
+        cursor.minSalvagedKey = minKey;
+        return cursor;
+    }
+
+    /** Returns whether a cursor of {@link #createSalvaging} has skipped data that may hold a key of its range. */
+    public boolean hasSkippedData() {
+        return hasSkippedData;
     }
 
     /** Lets an ascending cursor omit records below {@code version}. It precedes the addition of sources. */
@@ -54,19 +68,25 @@ public final class MergingCursor implements RecordCursor {
     public void addRuns(long[] extents, int fromIndex, int toIndex) {
         for (int runEnd = toIndex; runEnd > fromIndex; ) {
             int runStart = Runs.findRunStart(extents, runEnd);
-            RecordCursor cursor = minVersion == 0 || startKey == null
-                    ? new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)
-                    : new NewerExtentCursor(
-                            reader,
-                            extents,
-                            runStart,
-                            runEnd,
-                            startKey,
-                            minVersion,
-                            byteCount -> consumedBytes += byteCount);
-            sources.add(new Source(cursor));
+            sources.add(new Source(openRun(extents, runStart, runEnd)));
             runEnd = runStart;
         }
+    }
+
+    private RecordCursor openRun(long[] extents, int runStart, int runEnd) {
+        if (minSalvagedKey != null) {
+            return new SalvageCursor(reader, extents, runStart, runEnd, minSalvagedKey, () -> hasSkippedData = true);
+        }
+        return minVersion == 0 || startKey == null
+                ? new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)
+                : new NewerExtentCursor(
+                        reader,
+                        extents,
+                        runStart,
+                        runEnd,
+                        startKey,
+                        minVersion,
+                        byteCount -> consumedBytes += byteCount);
     }
 
     /** Returns the size of the records that the cursor has passed, shadowed ones included. */

@@ -1,0 +1,20 @@
+package io.domicile.cli.console;
+
+import picocli.CommandLine.Option;
+
+/** The {@code --yes} option of a command whose effect cannot be undone. */
+public final class ConfirmationOption {
+    @Option(names = "--yes", description = "Confirm without a prompt.")
+    private boolean isConfirmed;
+
+    /** Fails with {@code invalid_argument} unless the option is set, or the user accepts {@code effect} on a terminal. */
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null unless the streams are a terminal.
+    public void requireConfirmation(String effect) {
+        if (!isConfirmed) {
+            java.io.Console terminal = System.console();
+            CommandException.requireArgument(
+                    terminal != null && "yes".equals(terminal.readLine("%s%nType 'yes' to continue: ", effect)),
+                    effect + "; pass --yes to confirm");
+        }
+    }
+}
