@@ -26,7 +26,7 @@ public final class Connection {
     public static final int FORMAT_VERSION = 3;
 
     /** The same between nodes. */
-    private static final int NODE_FORMAT_VERSION = 4;
+    private static final int NODE_FORMAT_VERSION = 5;
 
     /**
      * A larger frame or message is sent in fragments and is not copied, so its bytes must never change. On a client's

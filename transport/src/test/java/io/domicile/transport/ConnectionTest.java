@@ -236,7 +236,7 @@ class ConnectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"CONNECTION_KIND_CLIENT, 99", "CONNECTION_KIND_PEER, 3"})
+    @CsvSource({"CONNECTION_KIND_CLIENT, 99", "CONNECTION_KIND_PEER, 4"})
     void explainsAFormatVersionMismatch(ConnectionKind kind, int version) throws Exception {
         TlsContexts tls = TlsContexts.createLocal(eu.issueCredentials(APP));
         CompletableFuture<Welcome> welcome = new CompletableFuture<>();

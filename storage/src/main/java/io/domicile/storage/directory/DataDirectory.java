@@ -355,7 +355,7 @@ public final class DataDirectory implements AutoCloseable {
             }
             // Reading runs no background work, so neither callback is used.
             FileDisk logDisk = new FileDisk(log.path(), Runnable::run, _ -> {});
-            if (!SharedLog.hasEarlierFormat(logDisk, LogSettings.DEFAULT)) {
+            if (!SharedLog.lacksCommitNumbers(logDisk, LogSettings.DEFAULT)) {
                 continue;
             }
             FileTime renewalTime = marker.readRenewalTime();

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestFiles {
     /** It covers the schema of the records too. */
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
+
+    /** From version 5 on, the log records its stores' commit numbers. That version has a subset of the records' fields. */
+    private static final int FIRST_COMMIT_NUMBER_VERSION = 5;
 
     /** Version 4 has the present blocks, no synced offset, and a subset of the record types and fields. */
     private static final int FIRST_BLOCK_VERSION = 4;
@@ -77,10 +80,10 @@ final class ManifestFiles {
         return newestManifest;
     }
 
-    boolean hasEarlierFormat() {
+    boolean lacksCommitNumbers() {
         return readCopies().values().stream()
                 .max(Comparator.comparingLong(Copy::revision))
-                .filter(copy -> copy.formatVersion < FORMAT_VERSION)
+                .filter(copy -> copy.formatVersion < FIRST_COMMIT_NUMBER_VERSION)
                 .isPresent();
     }
 

@@ -52,9 +52,9 @@ public final class SharedLog implements AutoCloseable {
         maintenanceQueue = disk.openQueue("log-maintenance");
     }
 
-    /** Returns whether an earlier release wrote the log's newest manifest. It changes nothing. */
-    public static boolean hasEarlierFormat(Disk disk, LogSettings settings) {
-        return new ManifestFiles(disk, settings).hasEarlierFormat();
+    /** Returns whether the log has a format that cannot reveal a restored store. It changes nothing. */
+    public static boolean lacksCommitNumbers(Disk disk, LogSettings settings) {
+        return new ManifestFiles(disk, settings).lacksCommitNumbers();
     }
 
     /** Creates an empty, undamaged log in an empty directory. */

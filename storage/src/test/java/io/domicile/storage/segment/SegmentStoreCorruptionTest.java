@@ -366,13 +366,13 @@ class SegmentStoreCorruptionTest {
     void refusesOtherFormatVersion() {
         workload.run(simulation.openStore());
         byte[] manifest = Manifest.EMPTY.encode();
-        ByteBuffer.wrap(manifest).putInt(12, 5).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
+        ByteBuffer.wrap(manifest).putInt(12, 6).putInt(4, Bytes.computeChecksum(manifest, 8, manifest.length));
         try (DiskFile file = simulation.openDirectory().openFile("manifest-a")) {
             file.write(0, ByteBuffer.wrap(manifest));
             file.sync();
         }
 
-        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 5");
+        assertThatThrownBy(simulation::reopenAfterCrash).hasMessageContaining("format version 6");
     }
 
     /** Damages one offset of one file at a time, and counts the opened stores for which {@code check} is true. */

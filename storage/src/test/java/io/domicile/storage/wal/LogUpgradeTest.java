@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens logs of formats 2 and 3, and continues them in format 4. */
+/** Opens logs of earlier formats, and continues them in the current one. */
 class LogUpgradeTest {
     private static final LogSettings SETTINGS = new LogSettings(64, 128, 1024, 0, 0, 8192);
     private static final int FRAME_COUNT = 11;
@@ -78,6 +78,32 @@ class LogUpgradeTest {
         assertThat(log.isDamaged()).isTrue();
         ByteString record = commitRecord();
         assertThat(reopenLog()).containsExactly(records.getFirst(), record);
+    }
+
+    @Test
+    void onlyFormatsBefore5LackCommitNumbers() {
+        List<ByteString> records = writeLegacyLog(3);
+        assertThat(SharedLog.lacksCommitNumbers(openDirectory(), SETTINGS)).isTrue();
+        reopenLog();
+        records.add(commitRecord());
+        for (String name : List.of("manifest-0", "manifest-1")) {
+            ByteBuffer manifest = readManifest(name).putInt(4, 5);
+            writeFile(name, manifest.putInt(60, computeChecksum(manifest.slice(0, 60))));
+        }
+
+        assertThat(SharedLog.lacksCommitNumbers(openDirectory(), SETTINGS)).isFalse();
+        assertThat(reopenLog()).isEqualTo(records);
+        assertThat(log.isDamaged()).isFalse();
+        assertThat(readManifest("manifest-0").getInt(4)).isEqualTo(ManifestFiles.FORMAT_VERSION);
+        assertThat(readManifest("manifest-1").getInt(4)).isEqualTo(ManifestFiles.FORMAT_VERSION);
+    }
+
+    private ByteBuffer readManifest(String name) {
+        ByteBuffer manifest = ByteBuffer.allocate(64);
+        try (DiskFile file = openDirectory().openFile(name)) {
+            file.readFromDevice(0, manifest);
+        }
+        return manifest.clear();
     }
 
     /** Writes frames of one record and one block each, and the second sector of a torn one. Returns the records. */

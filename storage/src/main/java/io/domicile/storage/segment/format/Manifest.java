@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Manifest(long commitNumber, long nextSegmentId, long purgedSegmentId, List<Segment> segments) {
     /** The version of all formats of the store. */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     public static final Manifest EMPTY = new Manifest(0, 1, 0, List.of());
 
     /**
      * Version 1 has no {@link FooterParity}, and no flag for a damaged customer. Before version 3, deletions and extents
      * have no version, and descriptors no delta floor. Before version 4, a header has no mark for lost changes.
+     * Before version 5, it has no commit time, work or quarantine reasons.
      */
     private static final int OLDEST_FORMAT_VERSION = 1;
 
