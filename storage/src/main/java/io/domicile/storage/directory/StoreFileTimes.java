@@ -79,17 +79,10 @@ final class StoreFileTimes {
                 || isShardDirectoryChanged(storeDirectory, stopTime)) {
             return true;
         }
-        // Release 0.1.0 renewed no marker, and its cleaner can have committed and deleted a segment long after
-        // stopTime.
-        boolean mayBeCleaned =
-                renewalTime.toMillis() == 0 && !isAfter(readLastWriteTime(storeDirectory, ""), directoryTime);
         List<Path> manifests = TrustMarker.listEntries(storeDirectory, MANIFEST_PREFIX);
         for (Path manifest : manifests) {
-            FileTime changeTime = readChangeTime(manifest);
-            boolean isWrittenInPlace = changeTime.equals(Files.getLastModifiedTime(manifest))
-                    && !(hasBirthTimes(logDirectory) && isAfter(readBirthTime(manifest), stopTime));
             // An open uses the newer copy, so one that no tool has changed is enough.
-            if (!isAfter(changeTime, stopTime) || (mayBeCleaned && isWrittenInPlace)) {
+            if (!isAfter(readChangeTime(manifest), stopTime)) {
                 return false;
             }
         }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies the tools of operators to the directory {@code data}. */
 class TrustMarkerTest {
@@ -381,15 +380,17 @@ class TrustMarkerTest {
     }
 
     @Test
-    void storeThatWasCleanedBesideLegacyMarkerIsUpgraded() throws Exception {
+    void storeThatWasCleanedBesideLegacyMarkerIsUpgradedAfterConfirmation() throws Exception {
         writeLegacyMarker();
         changeStoreOfTruncatedLog("echo newer | tee $STORE/manifest-* && rm $STORE/segment-0");
+        assertUpgradeIsRefused();
+
+        runShell("touch data/upgrade-confirmed");
 
         assertThat(isUntrusted()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "The file times equal those after the cleaner", withExceptions = AssertionError.class)
     void restoreThatEndsWithDeletionBesideLegacyMarkerIsRecognized() throws Exception {
         writeLegacyMarker();
         runShell("touch data/shard-0/store/manifest-b");
