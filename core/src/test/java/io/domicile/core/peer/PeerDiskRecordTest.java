@@ -7,7 +7,6 @@ import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.PeerDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Judges a session on disk 2 by the records of log format 4, which list no superseded disks. */
 class PeerDiskRecordTest {
@@ -57,13 +56,13 @@ class PeerDiskRecordTest {
                 .isTrue();
     }
 
+    /** The record of 0.2.0 equals that of a return to disk 1, after which trust in disk 2 would lose writes. */
     @Test
-    @ExpectedToFail(value = "The old record equals that of a return to the disk", withExceptions = AssertionError.class)
-    void replacementOfDiskThatRecoveredIsNotStale() {
+    void replacementOfUnretiredDiskThatRecoveredIsStale() {
         HeartbeatReply reply = REPLY.toBuilder().addSupersededDiskIds(1).build();
 
         assertThat(replayRecords(1).isStale(NEW_SESSION, reply, List.of(), List.of(1L, 2L)))
-                .isFalse();
+                .isTrue();
     }
 
     /** The recorded disks have recovered, as a disk does when its node returns to it. */
