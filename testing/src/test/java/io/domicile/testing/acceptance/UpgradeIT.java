@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.cli.console.CommandFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,8 +119,20 @@ abstract class UpgradeIT {
     /** Gives disks a history that is particular to one release. All nodes run before and after the call. */
     void prepareDisks() throws IOException {}
 
+    static void replaceDisk(String region) {
+        CLUSTER.runLocal("kill", region);
+        CommandFiles.deleteRecursively(getDataDirectory(region));
+        CLUSTER.startAllNodes();
+
+        assertThat(listDistrustWarnings()).isNotEmpty().allMatch(line -> line.contains(region));
+    }
+
+    static Path getDataDirectory(String region) {
+        return Path.of(CLUSTER.getNodeField(region, "directory"), "data");
+    }
+
     /** Lists the lines of all nodes' logs in which a shard distrusts its disk. */
-    static List<String> listDistrustWarnings() {
+    private static List<String> listDistrustWarnings() {
         return CommandResult.runCommand(List.of(
                         "grep",
                         "-rIF",
