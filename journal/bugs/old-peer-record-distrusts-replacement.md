@@ -20,8 +20,8 @@ recovery count of a real return.
 node's disks whose retirement the sender has stored. The sender was in use after their destruction, so it is the later disk. The peer's own knowledge of the
 retirement proves no such order. The test is `replacementThatKnowsRetirementOfRecordedDiskIsNotStale`, and the cost is one field in the reply.
 
-**Open.** If the old disk was not retired, the replacement still recovers once more, which needs the third region.
-`replacementOfDiskThatRecoveredIsNotStale` is expected to fail. The two regions cannot decide this case. Compare two histories:
+**Limit.** If the old disk was not retired, the replacement still recovers once more, which needs the third region.
+`replacementOfUnretiredDiskThatRecoveredIsStale` asserts this safe verdict, and the upgrade steps say to retire such disks first. The two regions cannot decide this case. Compare two histories:
 
 1. Disk 1 recovers, and meets the peer. The peer is drained. Disk 2 serves, and stops. The peer gets replicas again.
 2. The peer is drained. Disk 2 serves, and stops. The peer gets replicas again. Disk 1 returns, recovers, meets the peer, and commits writes with the third region alone.

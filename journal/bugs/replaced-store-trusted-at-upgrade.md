@@ -77,13 +77,17 @@ time of the shard's directory, which a new link or a renamed parent advances.
 
 **Cost.** The confirmation needs space for an empty file.
 
-## Open: a restore that ends with a deletion, on data of 0.1.0
+## A restore that ends with a deletion, on data of 0.1.0
 
 **Found by** the same model. After `cp` of a backup's manifests and segments over the store, and `rm` of the segments that the backup lacks, the node was
-trusted, and 12 of 12 quorum reads were stale. `TrustMarkerTest.restoreThatEndsWithDeletionBesideLegacyMarkerIsRecognized` is expected to fail.
+trusted, and 12 of 12 quorum reads were stale.
 
 **Cause.** The exemption for the cleaner of 0.1.0 assumes that a copy ends with a write. This one ends with a deletion, as the cleaner does.
 
 **Attempts.** Without the exemption, the test passes and `storeThatWasCleanedBesideLegacyMarkerIsUpgraded` fails: a healthy node whose cleaner ran last would need the
-confirmation, although `UpgradeIT` requires an upgrade without an operator after a kill. How often the cleaner runs last was not measured, so the change was not kept.
+confirmation, although `UpgradeIT` requires an upgrade without an operator after a kill. How often the cleaner runs last was not measured, so the change was not kept at first.
 Requiring the manifests to be the newest files was rejected on paper, because the order of a copy is arbitrary.
+
+**Fix.** The exemption is deleted: a refusal costs one `touch`, and trust can lose writes. Verifying the store against the peers would need all three regions.
+
+**Tests.** In `TrustMarkerTest`: `restoreThatEndsWithDeletionBesideLegacyMarkerIsRecognized` and `storeThatWasCleanedBesideLegacyMarkerIsUpgradedAfterConfirmation`.

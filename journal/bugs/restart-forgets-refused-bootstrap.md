@@ -16,10 +16,10 @@ On real processes, `eu` now keeps answering 503, as it did before the fix if the
 
 **Cost.** One field, and at most one more log record per shard and disk.
 
-## Open: the witnesses lose their disks before they have answered
+## The witnesses lose their disks before they have answered
 
-If both witnesses of a node lose their disks before its present disk has asked them, the jurisdiction is still founded again. On real processes the
-customer then had two homes. `BootstrapTest.jurisdictionThatLosesTwoWitnessesAtUpgradeCreatesNoPartition` is expected to fail.
+If both witnesses of a node lose their disks before its present disk has asked them, the jurisdiction was still founded again. On real processes the
+customer then had two homes.
 
 The remaining records name another disk of two nodes, and none of the third. They are the same if only those two had started under 0.2.0,
 and the third one's witnesses were replaced. So no rule on the witnesses' records can refuse the first case and allow the second.
@@ -27,3 +27,16 @@ and the third one's witnesses were replaced. So no rule on the witnesses' record
 **Attempts.** Refusing if any node has such a record made the test pass, and failed all three cases of `jurisdictionThatNeverFormedBeforeUpgrade*`.
 Counting a witness on a replaced disk as a refusal was rejected on paper, because it blocks the second case above for good.
 A customer who has moved abroad does prove that the jurisdiction had formed. Finding one needs a query of every foreign partition before each bootstrap, which was not built.
+
+**Fix.** Both rejected rules now apply, and the operator ends the refusal with the file `founding-confirmed`. Unlike an option, it disappears with the
+volume, and it counts only after a refusal on the same disk (`OperatorConfirmation`). A mandatory founding command would have broken every documented deployment.
+
+The first design asked only if all witnesses answer from replaced disks. That misses two jurisdictions that are bootstrapped again together, whose new disks look
+like first disks to each other. So the witnesses of one jurisdiction suffice.
+
+**Limit.** If every jurisdiction is bootstrapped on empty volumes, or there is only one, the result is a new, empty cluster.
+
+**Tests.** `FoundingIT`, and in `BootstrapTest`: `jurisdictionWhoseWitnessesLostTheirDisksCreatesNoPartition`, `twoLostJurisdictionsDoNotConfirmEachOther` and
+`confirmationOverridesNoWitnessThatRemembersState`. The cases of `jurisdictionThatNeverFormedBeforeUpgrade*` now require the refusal, and then confirm.
+
+**Cost.** One field in the witness's reply, and one in the bootstrap reply.

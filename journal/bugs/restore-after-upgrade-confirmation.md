@@ -9,7 +9,7 @@ created no file, although that run gave no wrong read.
 **Cause.** The [confirmation](replaced-store-trusted-at-upgrade.md) must outlast a `chown -R` before each start, so it waived the check of change
 times. Nothing tied it to the store that the operator had confirmed.
 
-**Fix.** A refusal records a hash of the names, sizes and modification times of all store files, in the name of an empty file (`UpgradeConfirmation`).
+**Fix.** A refusal records a hash of the names, sizes and modification times of all store files, in the name of an empty file (`OperatorConfirmation`).
 The confirmation counts only while the stores have that hash. A refusal with another hash deletes it. No file of a shard is written.
 
 Rejected on paper:

@@ -17,6 +17,7 @@ the jurisdiction again. Their positions are no evidence either, since an empty s
 **Limits.** If all three nodes had started under 0.2.0 without meeting, and all three disks are replaced, the records equal those of a lost jurisdiction, and
 the bootstrap is refused. The upgrade steps therefore say to keep these directories. Conversely, a jurisdiction that loses its disks before its first start
 with 0.3.0 can be founded again, as in 0.2.0, if neither witness of one of its nodes remembers another disk.
+An [operator's confirmation](restart-forgets-refused-bootstrap.md) has since replaced this rule, and removed both limits.
 
 **Tests.** In `BootstrapTest`: `jurisdictionThatNeverFormedBeforeUpgradeCanBootstrapOnOtherDisks` and `jurisdictionThatMayHaveFormedBeforeUpgradeCreatesNoPartition`.
 

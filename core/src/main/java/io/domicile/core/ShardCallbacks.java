@@ -139,6 +139,10 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
         shard.getDiskListener().handleOldDisk();
     }
 
+    boolean requestFoundingConfirmation() {
+        return shard.getDiskListener().requestFoundingConfirmation();
+    }
+
     @Override
     public @Nullable RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply) {
         return isDiskRetired(nodeId, reply.getDiskId()) ? RejectionReason.REJECTION_REASON_RETIRED : null;

@@ -54,6 +54,7 @@ import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.schedule.Scheduler;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Constructs the parts of one {@link Shard}, and passes each the devices and services that its constructor names. */
@@ -151,7 +152,13 @@ final class ShardComponents {
                 callbacks,
                 replicas ->
                         new Partition(clock, counters, health, replicas, customers, waitList, groupFactory, callbacks));
-        bootstrap = new Bootstrap(localShard, session, partitions, this::isConfirmedAsNew);
+        bootstrap = new Bootstrap(
+                localShard,
+                session,
+                partitions,
+                this::isConfirmedAsNew,
+                this::listReplacedJurisdictions,
+                callbacks::requestFoundingConfirmation);
         departures = new Departures(localShard, clock, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
 
@@ -173,6 +180,7 @@ final class ShardComponents {
                 border::sendToNode,
                 this::hasReplicatedState,
                 () -> !partitions.getGroups().stream().allMatch(RaftGroup::isRecovering),
+                bootstrap::isDiskReplaced,
                 callbacks::distrustDisk);
         moveDriver = createMoveDriver(network, volume, signer, router);
         locator = new Locator(localShard, settings, clock, random, border);
@@ -349,5 +357,9 @@ final class ShardComponents {
     private boolean isConfirmedAsNew() {
         return witnesses.isConfirmedAsNew()
                 && !(partitions.getGroups().stream().allMatch(RaftGroup::isEmpty) && recovery.hasData());
+    }
+
+    private List<String> listReplacedJurisdictions() {
+        return witnesses.listReplacedJurisdictions();
     }
 }

@@ -273,6 +273,7 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(shard -> shard.start(listener));
         listener.durableStarts.acquireUninterruptibly(shards.size());
         directory.markTrusted();
+        timers.startPolling(listener.foundingConfirmation);
         if (shards.stream().mapToLong(ShardRunner::getInitialLogPosition).sum() >= MIN_LOGGED_RECORDS_FOR_WARM_UP) {
             WarmUpThread.startWarmUp(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
         } else {
@@ -474,6 +475,12 @@ public final class DomicileServer implements AutoCloseable {
 
     private final class ShardDiskListener implements DiskListener {
         final Semaphore durableStarts = new Semaphore(0);
+        final FoundingConfirmation foundingConfirmation = new FoundingConfirmation(directory.getFoundingConfirmation());
+
+        @Override
+        public boolean requestFoundingConfirmation() {
+            return foundingConfirmation.requestConfirmation();
+        }
 
         @Override
         public void handleDurableStart() {

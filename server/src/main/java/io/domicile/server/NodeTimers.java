@@ -70,6 +70,11 @@ final class NodeTimers implements AutoCloseable {
                 check, RETIREMENT_INTERVAL_MILLIS, RETIREMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
+    void startPolling(FoundingConfirmation confirmation) {
+        executor.scheduleWithFixedDelay(confirmation::pollFiles, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
     @Override
     public void close() {
         executor.shutdown();

@@ -14,4 +14,14 @@ public interface DiskListener {
      * @param reason one line for the operator that says what to do
      */
     void handleRejectedDisk(String reason);
+
+    /**
+     * The witnesses cannot prove that the jurisdiction never had data, so the host asks the operator. The call is repeated, and
+     * must not block.
+     *
+     * @return whether the operator has confirmed that, after the first such call on this disk
+     */
+    default boolean requestFoundingConfirmation() {
+        return false;
+    }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>The witnesses of three nodes confirm a bootstrap, which they no longer do once a disk with state is lost. So the disks
  * store the confirmation, and each takes its first state only after another replica of each of its partitions has stored it.
  *
- * <p>A witness's record from before release 0.3.0 does not say whether the disk had state. A partition needs all three nodes to
- * form, so such records prevent the confirmation only if each of the three has one. Each disk stores that answer.
+ * <p>The witnesses prove nothing if one has a record from before release 0.3.0, which does not say whether the disk had state, or if
+ * all of one jurisdiction answer from replaced disks. That jurisdiction may hold customers from here, so the operator must confirm.
  */
 public final class Bootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -40,6 +41,8 @@ public final class Bootstrap {
     private final Session session;
     private final Partitions partitions;
     private final BooleanSupplier isConfirmedAsNew;
+    private final Supplier<List<String>> replacedJurisdictions;
+    private final BooleanSupplier operatorConfirmation;
 
     /** By partition index, the last reply that reported an empty replica. */
     private final Map<Integer, EmptyReply> emptyReplies = new HashMap<>();
@@ -58,8 +61,18 @@ public final class Bootstrap {
      * Creates the bootstrap.
      *
      * @param isConfirmedAsNew whether all witnesses have answered, and none knows that this node has lost state
+     * @param replacedJurisdictions the jurisdictions in which all witnesses of this node have answered from replaced disks
+     * @param operatorConfirmation requests the operator's confirmation, and returns whether it was given
      */
-    public Bootstrap(LocalShard localShard, Session session, Partitions partitions, BooleanSupplier isConfirmedAsNew) {
+    public Bootstrap(
+            LocalShard localShard,
+            Session session,
+            Partitions partitions,
+            BooleanSupplier isConfirmedAsNew,
+            Supplier<List<String>> replacedJurisdictions,
+            BooleanSupplier operatorConfirmation) {
+        this.replacedJurisdictions = replacedJurisdictions;
+        this.operatorConfirmation = operatorConfirmation;
         this.isConfirmedAsNew = isConfirmedAsNew;
         this.localShard = localShard;
         this.session = session;
@@ -76,6 +89,15 @@ public final class Bootstrap {
                 && session.isSettled()
                 && partition.getReplicas().getLocalId() <= Topology.REGION_COUNT
                 && !replacedPartitions.get(partition.getIndex());
+    }
+
+    /** Returns whether this disk has ever started untrusted, or another disk of this node is a first holder. */
+    public boolean isDiskReplaced() {
+        return !isFormattedForNewCluster()
+                || partitions.getAll().stream()
+                        .flatMap(partition -> listFirstHolders(partition).stream())
+                        .anyMatch(holder -> holder.getNodeId() == localShard.getNodeId()
+                                && holder.getDiskId() != localShard.getDiskId());
     }
 
     public void tick() {
@@ -110,6 +132,7 @@ public final class Bootstrap {
                 .setConfirmedAsNew(isConfirmedAsNew.getAsBoolean())
                 .setHasOtherLineage(session.getLineage().getHasOtherLineage())
                 .setBootstrapConfirmed(isBootstrapConfirmed())
+                .addAllReplacedJurisdictions(replacedJurisdictions.get())
                 .setNewCluster(isFormattedForNewCluster())
                 .addAllFirstHolders(listFirstHolders(partition));
         from.sendWhenDurable(PeerMessage.newBuilder().setBootstrapReply(reply));
@@ -138,8 +161,8 @@ public final class Bootstrap {
                 && previous.replicaId() != from.id()
                 && previous.body().getQueryId() == reply.getQueryId()
                 && (isFromNewDisk(previous.body()) || isFromNewDisk(reply))
-                && checkWitnesses(previous.body(), reply)
-                && ((previous.body().getConfirmedAsNew() && reply.getConfirmedAsNew()) || isBootstrapConfirmed())) {
+                && checkWitnesses()
+                && (isBootstrapConfirmed() || tryConfirmFounding(previous.body(), reply))) {
             Map<Integer, Long> diskIds = listOtherReplicas(partition).stream()
                     .collect(Collectors.toMap(
                             RemoteReplica::id, other -> other.peer().getDiskId()));
@@ -154,13 +177,25 @@ public final class Bootstrap {
         }
     }
 
+    private boolean mayHaveFormed(BootstrapReply firstReply, BootstrapReply secondReply) {
+        return session.getLineage().getHasOtherLineage()
+                || firstReply.getHasOtherLineage()
+                || secondReply.getHasOtherLineage()
+                || replacedJurisdictions.get().stream()
+                        .filter(firstReply.getReplacedJurisdictionsList()::contains)
+                        .anyMatch(secondReply.getReplacedJurisdictionsList()::contains);
+    }
+
+    /** Asks the operator last, since no confirmation overrides a witness that is silent or remembers state. */
+    private boolean tryConfirmFounding(BootstrapReply firstReply, BootstrapReply secondReply) {
+        return firstReply.getConfirmedAsNew()
+                && secondReply.getConfirmedAsNew()
+                && (!mayHaveFormed(firstReply, secondReply) || operatorConfirmation.getAsBoolean());
+    }
+
     /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */
-    private boolean checkWitnesses(BootstrapReply firstReply, BootstrapReply secondReply) {
-        boolean mayHaveFormed = session.getLineage().getHasOtherLineage()
-                && firstReply.getHasOtherLineage()
-                && secondReply.getHasOtherLineage()
-                && !isBootstrapConfirmed();
-        boolean isConfirmed = isConfirmedAsNew.getAsBoolean() && !mayHaveFormed;
+    private boolean checkWitnesses() {
+        boolean isConfirmed = isConfirmedAsNew.getAsBoolean();
         if (!isConfirmed && !hasLoggedWait) {
             hasLoggedWait = true;
             LOG.warn(

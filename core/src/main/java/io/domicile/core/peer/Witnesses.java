@@ -37,12 +37,16 @@ public final class Witnesses {
     private final BiConsumer<Integer, BorderMessage.Builder> sender;
     private final BooleanSupplier hasReplicatedState;
     private final BooleanSupplier hasTrustedReplica;
+    private final BooleanSupplier isDiskReplaced;
     private final Runnable onOldDisk;
 
     /** By the node id of each present or former witness, the highest position of this session that it has answered. */
     private final Map<Integer, Long> answeredPositions = new LinkedHashMap<>();
 
     private final Set<Long> witnessedDiskIds = new TreeSet<>();
+
+    /** The node ids of the witnesses that have answered from a replaced disk. */
+    private final Set<Integer> replacedWitnessIds = new TreeSet<>();
 
     private List<Integer> presentWitnessIds = List.of();
     private boolean knowsLostState;
@@ -55,6 +59,7 @@ public final class Witnesses {
      * @param sender sends a message to a node of another jurisdiction
      * @param hasReplicatedState whether the shard has anything that belongs to an incarnation
      * @param hasTrustedReplica whether any group of the shard is not recovering
+     * @param isDiskReplaced whether the shard's disk may lack reports that its node has received
      * @param onOldDisk a witness has seen a later state of this disk than the one that the session started from
      */
     public Witnesses(
@@ -68,6 +73,7 @@ public final class Witnesses {
             BiConsumer<Integer, BorderMessage.Builder> sender,
             BooleanSupplier hasReplicatedState,
             BooleanSupplier hasTrustedReplica,
+            BooleanSupplier isDiskReplaced,
             Runnable onOldDisk) {
         this.localShard = localShard;
         this.clock = clock;
@@ -78,6 +84,7 @@ public final class Witnesses {
         this.sender = sender;
         this.hasReplicatedState = hasReplicatedState;
         this.hasTrustedReplica = hasTrustedReplica;
+        this.isDiskReplaced = isDiskReplaced;
         this.onOldDisk = onOldDisk;
         witnessedDisks = peers.getWitnessedDisks();
         updateWitnesses();
@@ -95,6 +102,18 @@ public final class Witnesses {
     /** Returns whether all witnesses have answered, and none remembers state in an earlier disk or lineage of this node. */
     public boolean isConfirmedAsNew() {
         return session.isConfirmedByWitnesses() && !knowsLostState;
+    }
+
+    /** Lists the jurisdictions in which no witness is certain to remember an earlier disk of this node. */
+    public List<String> listReplacedJurisdictions() {
+        Map<String, Boolean> isReplacedByName = new LinkedHashMap<>();
+        for (int nodeId : answeredPositions.keySet()) {
+            String name =
+                    localShard.getTopology().locateNode(nodeId).jurisdiction().name();
+            isReplacedByName.merge(name, replacedWitnessIds.contains(nodeId), Boolean::logicalAnd);
+        }
+        isReplacedByName.values().removeIf(isReplaced -> !isReplaced);
+        return List.copyOf(isReplacedByName.keySet());
     }
 
     /** Follows a change of the topology. */
@@ -131,6 +150,7 @@ public final class Witnesses {
             DiskReportReply.Builder reply = witnessedDisks
                     .checkReport(nodeId, message.getDiskReport())
                     .setIncarnation(incarnations.getForeign().getOrDefault(jurisdiction, 0))
+                    .setIsDiskReplaced(isDiskReplaced.getAsBoolean())
                     .setMapVersion(localShard.getJurisdiction().version());
             sender.accept(nodeId, BorderMessage.newBuilder().setDiskReportReply(reply));
             return;
@@ -143,6 +163,9 @@ public final class Witnesses {
                 .takeWhile(_ -> witnessedDiskIds.size() < MAX_WITNESSED_DISK_COUNT)
                 .forEach(witnessedDiskIds::add);
         knowsLostState |= reply.getKnowsOtherState();
+        if (reply.getIsDiskReplaced()) {
+            replacedWitnessIds.add(nodeId);
+        }
         if (reply.getKnowsOtherLineage()) {
             session.recordOtherLineage();
         }

@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * label                 the stamp, the disk id and the retired disk ids
  * lock                  held by the running node
  * upgrade-confirmed     created by an operator who has not restored the stores of an earlier release
- * upgrade-refused-HASH  see UpgradeConfirmation
+ * founding-confirmed    created by an operator who knows that the jurisdiction never had data
+ * SUBJECT-refused-HASH  see OperatorConfirmation
  * trust-NONCE/          see TrustMarker
  * shard-N/log/          a write-ahead log, which the following shards without one share
  * shard-N/store/        a record store
@@ -281,6 +282,10 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
+    public OperatorConfirmation getFoundingConfirmation() {
+        return OperatorConfirmation.createForFounding(lock.directory, label.diskId());
+    }
+
     public List<LogDirectory> listLogDirectories() {
         return label.listLogDirectories(lock.directory);
     }
@@ -347,8 +352,8 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Only the operator knows whether such a store was restored. Trust could lose writes, and distrust needs all regions. */
     private static void requireUnchangedStores(Path directory, DiskLabel label, TrustMarker marker) throws IOException {
-        UpgradeConfirmation confirmation =
-                new UpgradeConfirmation(directory, label.stamp().shardCount());
+        OperatorConfirmation confirmation =
+                OperatorConfirmation.createForUpgrade(directory, label.stamp().shardCount());
         for (LogDirectory log : label.listLogDirectories(directory)) {
             if (!PathChecks.isPresent(log.path())) {
                 continue;
@@ -377,7 +382,7 @@ public final class DataDirectory implements AutoCloseable {
                     throw new DataDirectoryException("Cannot upgrade " + store
                             + ": it has changed after the last write to its log."
                             + " If you restored or deleted its files, start once with --restored. If not, as after chown, chmod or a complete copy,"
-                            + " run 'touch " + directory.resolve(UpgradeConfirmation.CONFIRMATION_NAME)
+                            + " run 'touch " + confirmation.getConfirmationPath()
                             + "' and start again");
                 }
             }
@@ -444,7 +449,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     static boolean isIgnoredName(String name) {
-        return IGNORED_NAMES.contains(name) || UpgradeConfirmation.usesFileName(name);
+        return IGNORED_NAMES.contains(name) || OperatorConfirmation.usesFileName(name);
     }
 
     private static long generateDiskId() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -324,7 +323,7 @@ class BootstrapTest {
                 ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, script -> {
                     bootstrapAfterLegacyReports(script, startedCount);
 
-                    assertFormed(script, EU);
+                    assertFormsOnlyAfterConfirmation(script);
                 });
     }
 
@@ -369,16 +368,14 @@ class BootstrapTest {
 
                     bootstrapAfterLegacyReports(script, 2);
 
-                    assertFormed(script, EU);
+                    assertFormsOnlyAfterConfirmation(script);
                 });
     }
 
-    /** Both witnesses of the first node have lost their disks before its bootstrap, but a customer has moved abroad. */
-    @Test
-    @ExpectedToFail(
-            value = "The witnesses' records equal those of a jurisdiction that never formed",
-            withExceptions = KnownBugException.class)
-    void jurisdictionThatLosesTwoWitnessesAtUpgradeCreatesNoPartition() {
+    /** A customer has moved abroad, and the witnesses have a record of 0.2.0 for {@code reportedCount} nodes only. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "0, false", "0, true"})
+    void jurisdictionWhoseWitnessesLostTheirDisksCreatesNoPartition(int reportedCount, boolean bootstrapsWitnesses) {
         FaultScript.run(script -> {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
@@ -387,10 +384,15 @@ class BootstrapTest {
             for (int jurisdiction : List.of(US, BR)) {
                 // Removes the records of the current format.
                 for (SimulatedNode witness : script.cluster.listNodes(jurisdiction)) {
-                    restartOnEmptyDisk(witness);
+                    if (bootstrapsWitnesses) {
+                        restartOnNewDisk(witness);
+                    } else {
+                        restartOnEmptyDisk(witness);
+                    }
                     script.runForMillis(10_000);
                 }
-                installLegacyReports(script, script.cluster.listNodes(jurisdiction), nodes.subList(1, 3));
+                installLegacyReports(
+                        script, script.cluster.listNodes(jurisdiction), nodes.subList(1, 1 + reportedCount));
             }
 
             nodes.forEach(node -> node.bootstrapDevice(false));
@@ -398,7 +400,43 @@ class BootstrapTest {
             script.runForMillis(10_000);
 
             assertFormed(script, US);
-            KnownBugException.throwIf(countFoundedGroups(script, nodes.getFirst()) > 0, "eu was founded again");
+            assertFoundingIsRefused(script, EU);
+        });
+    }
+
+    /** The new disks of each lost jurisdiction look like first disks to the other one. */
+    @Test
+    void twoLostJurisdictionsDoNotConfirmEachOther() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> lostNodes = new ArrayList<>(script.cluster.listNodes(EU));
+            lostNodes.addAll(script.cluster.listNodes(US));
+            List.of(EU, US).forEach(script.cluster.monitor::acceptDataLoss);
+            lostNodes.forEach(node -> node.holdDown(true));
+            for (SimulatedNode witness : script.cluster.listNodes(BR)) {
+                restartOnEmptyDisk(witness);
+                script.runForMillis(10_000);
+            }
+
+            lostNodes.forEach(node -> node.bootstrapDevice(false));
+            lostNodes.forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            assertFoundingIsRefused(script, EU);
+            assertFoundingIsRefused(script, US);
+        });
+    }
+
+    @Test
+    void confirmationOverridesNoWitnessThatRemembersState() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.runForMillis(1_500);
+
+            nodes.forEach(BootstrapTest::restartOnNewDisk);
+            nodes.forEach(node -> node.confirmsFounding = true);
+            script.runForMillis(10_000);
+
+            assertThat(nodes).allMatch(node -> !node.hasRefusedFounding && countFoundedGroups(script, node) == 0);
         });
     }
 
@@ -421,8 +459,22 @@ class BootstrapTest {
         });
     }
 
+    private static void assertFoundingIsRefused(FaultScript script, int jurisdiction) {
+        assertThat(script.cluster.listNodes(jurisdiction))
+                .allMatch(node -> node.isRunning() && countFoundedGroups(script, node) == 0, "has founded no group")
+                .allMatch(node -> node.hasRefusedFounding, "has asked the operator");
+    }
+
+    private static void assertFormsOnlyAfterConfirmation(FaultScript script) {
+        assertFoundingIsRefused(script, EU);
+        script.getNode(EU, 2).confirmsFounding = true;
+        script.runForMillis(10_000);
+        assertFormed(script, EU);
+    }
+
     private static void bootstrapAfterLegacyReports(FaultScript script, int reportedCount) {
         List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        nodes.forEach(node -> node.confirmsFounding = false);
         nodes.forEach(node -> node.holdDown(true));
         script.runForMillis(5_000);
         for (int jurisdiction : List.of(US, BR)) {

@@ -53,6 +53,12 @@ final class SimulatedNode implements DiskListener {
     /** A start replays the log as if an earlier release had written it. */
     boolean hasLegacyLog;
 
+    /** The operator confirms a refused founding, which is correct unless a test repeats the bootstrap. */
+    boolean confirmsFounding = true;
+
+    /** A shard has asked for that confirmation. */
+    boolean hasRefusedFounding;
+
     private final Cluster cluster;
     private final Environment environment;
     private final SplittableRandom random;
@@ -233,6 +239,7 @@ final class SimulatedNode implements DiskListener {
     void bootstrapDevice(boolean retiresOldDevice) {
         replaceDevice(retiresOldDevice);
         untrusted = false;
+        confirmsFounding = false;
     }
 
     /** Installs one of the node's earlier disks again. The node must be down. */
@@ -254,6 +261,13 @@ final class SimulatedNode implements DiskListener {
         lossCount++;
         hasUndetectedRollback = false;
         shards.forEach(SimulatedShard::distrustDisk);
+    }
+
+    @Override
+    public boolean requestFoundingConfirmation() {
+        boolean isConfirmed = hasRefusedFounding && confirmsFounding;
+        hasRefusedFounding = true;
+        return isConfirmed;
     }
 
     @Override
