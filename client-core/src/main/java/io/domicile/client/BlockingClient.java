@@ -1,5 +1,7 @@
 package io.domicile.client;
 
+import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.Scan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -132,6 +134,10 @@ public final class BlockingClient {
 
     public List<ShardReport> retireDisk(int nodeId, long diskId) {
         return awaitResult(() -> client.retireDisk(nodeId, diskId));
+    }
+
+    ExportPage readExportPage(String customerId, Scan scan) {
+        return awaitResult(() -> client.readExportPage(customerId, scan));
     }
 
     ScanPage scanDespiteGap(String customerId, ScanQuery query, RequestOptions options) {

@@ -9,6 +9,7 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveReference;
@@ -376,6 +377,12 @@ public final class DomicileClient implements AutoCloseable {
         return sender.sendRequest(
                 () -> encoder.encodeScan(customerId, query, options, true, ProtoWriter::new),
                 (response, trace) -> decoder.decodeScan(query, response, trace));
+    }
+
+    CompletableFuture<ExportPage> readExportPage(String customerId, Scan scan) {
+        return sender.sendRequest(
+                () -> encoder.encodeCommand(customerId, Request.newBuilder().setScan(scan), RequestOptions.DEFAULT),
+                (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 
     CompletableFuture<ScanResult> scanCatalog(Scan scan) {

@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
@@ -38,6 +39,11 @@ public final class OperatorCalls {
     public static ScanPage scanDespiteGap(
             BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
         return client.scanDespiteGap(customerId, query, options);
+    }
+
+    /** Sends a {@code scan} that has an {@code export_cursor}. Role app suffices. */
+    public static ExportPage readExportPage(BlockingClient client, String customerId, Scan scan) {
+        return client.readExportPage(customerId, scan);
     }
 
     public static CompletableFuture<ScanResult> scanCatalog(DomicileClient client, Scan scan) {

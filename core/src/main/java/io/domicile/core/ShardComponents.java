@@ -32,6 +32,7 @@ import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.ExportSessions;
 import io.domicile.core.request.HotCustomers;
 import io.domicile.core.request.PlacementFeed;
 import io.domicile.core.request.Relay;
@@ -200,7 +201,7 @@ final class ShardComponents {
                 recovery::receiveBorderMessage);
         operatorCommands = new OperatorCommands(
                 localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
-        requests = createRequestHandler(router);
+        requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
     }
@@ -301,7 +302,7 @@ final class ShardComponents {
                 placementFeed::revokeLeases);
     }
 
-    private RequestHandler createRequestHandler(Router router) {
+    private RequestHandler createRequestHandler(Router router, RandomGenerator random) {
         ResponseWriter responses = new ResponseWriter(incarnations);
         CommandExecutor executor = new CommandExecutor(
                 localShard,
@@ -314,6 +315,8 @@ final class ShardComponents {
                 incarnations,
                 moveDriver,
                 locator,
+                new ExportSessions(
+                        localShard.getJurisdiction().name(), settings, clock, random, incarnations, customers),
                 responses);
         Relay relay = new Relay(settings, clock, counters);
         return new RequestHandler(

@@ -31,7 +31,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "export",
         description = "Write customers' records as JSON Lines, in the format of 'import'.",
-        footer = {"", "Each page of up to 10,000 records or 1 MiB is one consistent read."})
+        footer = {
+            "",
+            "It writes one version of each customer, also of one who is being written. A large customer needs a"
+                    + " temporary file beside --file, or else in TMPDIR."
+        })
 public final class ExportCommand implements Callable<Integer> {
     private static final int MAX_LINE_BYTES = 4096;
     private static final int BUFFER_BYTES = 1 << 20;
@@ -97,7 +101,8 @@ public final class ExportCommand implements Callable<Integer> {
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
-                new Exporter(router, executor, output, progress, includesGaps).exportCustomers(input);
+                new Exporter(router, executor, output, progress, selectSpillDirectory(), includesGaps)
+                        .exportCustomers(InputCustomer.iterateLines(input));
                 if (file != null) {
                     file.publishFile();
                     progress.finishRun();
@@ -111,6 +116,13 @@ public final class ExportCommand implements Callable<Integer> {
             progress.requireNoRejection();
         }
         return ExitCode.OK;
+    }
+
+    /** Unlike {@code /tmp}, {@code /var/tmp} is not in memory. */
+    private Path selectSpillDirectory() {
+        return outputFile != null
+                ? outputFile.resolveSibling(".")
+                : Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
     }
 
     private InputStream openCustomerIds() throws IOException {

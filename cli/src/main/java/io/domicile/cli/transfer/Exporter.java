@@ -12,23 +12,28 @@ import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
-import io.domicile.protocol.Limits;
-import io.domicile.server.json.StrictJson;
-import java.io.ByteArrayOutputStream;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.zip.CheckedOutputStream;
 
-/** Writes customers' records as {@link RecordLine}s, in the order of the customer ids and then of the keys. */
+/**
+ * Writes one version of each customer's records as {@link RecordLine}s, in the order of the customers and then of the
+ * keys. A small customer is one scan page, and any other is read through {@link ExportPages}.
+ */
 final class Exporter {
     // The first pages of the customers of several windows are fetched concurrently, and held in memory.
     private static final int WINDOW_CUSTOMERS = 128;
@@ -38,32 +43,28 @@ final class Exporter {
     /** A first page above the prefetch's limit is fetched at most this many customers ahead of the output. */
     private static final int MAX_LARGE_PAGES = 4;
 
-    private static final ScanQuery FIRST_QUERY = ScanQuery.ofPrefix("").withLimit(Limits.MAX_SCAN_RECORDS);
+    private static final int MAX_SORT_BUFFER_BYTES = 16 << 20;
 
     /** The read limit counts only values, so the keys are bounded by their number. */
-    private static final ScanQuery PREFETCH_QUERY = FIRST_QUERY.withLimit(128);
+    private static final ScanQuery PREFETCH_QUERY = ScanQuery.ofPrefix("").withLimit(128);
 
     private final Router router;
     private final Executor executor;
     private final CheckedOutputStream output;
     private final TransferProgress progress;
     private final boolean includesGaps;
+    private final Path spillDirectory;
     private long windowRecordCount;
     private long windowByteCount;
 
-    /** A page as output lines, with what the request for the next page needs. */
-    private record EncodedPage(
-            String customerId,
-            String home,
-            String jurisdiction,
-            ByteString lines,
-            int recordCount,
-            Optional<ScanQuery> nextQuery) {}
+    private sealed interface FirstPage {}
 
-    private record PendingCustomer(LineReader.Line line, CompletableFuture<EncodedPage> firstPage) {}
+    /** The output of a customer whose first page is the only one. */
+    private record EncodedCustomer(ByteString lines, long recordCount) implements FirstPage {}
 
-    /** The customers between two checkpoints, and the input position after them. */
-    private record Window(List<PendingCustomer> customers, long lineCount, long inputChecksum) {}
+    private record UnfinishedExport(String customerId, String jurisdiction, ExportPage page) implements FirstPage {}
+
+    private record PendingCustomer(InputCustomer input, CompletableFuture<FirstPage> firstPage) {}
 
     /** A flush of {@code output} must make it as durable as the checkpoint. */
     Exporter(
@@ -71,21 +72,21 @@ final class Exporter {
             Executor executor,
             CheckedOutputStream output,
             TransferProgress progress,
+            Path spillDirectory,
             boolean includesGaps) {
         this.router = router;
         this.executor = executor;
         this.output = output;
         this.progress = progress;
+        this.spillDirectory = spillDirectory;
         this.includesGaps = includesGaps;
     }
 
-    /** Exports the customer of each remaining line of {@code customerIds}, and flushes the output. */
-    void exportCustomers(LineReader customerIds) throws IOException {
-        Queue<Window> pendingWindows = new ArrayDeque<>();
-        for (Window window = startWindow(customerIds);
-                !window.customers().isEmpty();
-                window = startWindow(customerIds)) {
-            pendingWindows.add(window);
+    /** Exports the remaining {@code customers}, and flushes the output. A checkpoint follows each window. */
+    void exportCustomers(Iterator<InputCustomer> customers) throws IOException {
+        Queue<List<PendingCustomer>> pendingWindows = new ArrayDeque<>();
+        while (customers.hasNext()) {
+            pendingWindows.add(startWindow(customers));
             if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
                 finishWindow(pendingWindows.remove());
             }
@@ -95,30 +96,33 @@ final class Exporter {
         }
     }
 
-    private Window startWindow(LineReader customerIds) throws IOException {
-        List<PendingCustomer> customers = new ArrayList<>();
-        while (customers.size() < WINDOW_CUSTOMERS) {
-            LineReader.Line line = customerIds.readLine();
-            if (line == null) {
-                break;
-            }
-            if (line.bytes() != null) {
-                // In the order of the lines, which the concurrent requests do not keep.
-                router.selectJurisdiction(
-                        Router.getIssuer(new String(line.bytes(), StandardCharsets.UTF_8).replace("\"", "")));
-            }
-            customers.add(new PendingCustomer(
-                    line, CompletableFuture.supplyAsync(() -> fetchFirstPage(line, /* isPrefetch= */ true), executor)));
+    private List<PendingCustomer> startWindow(Iterator<InputCustomer> customers) {
+        List<PendingCustomer> window = new ArrayList<>();
+        while (window.size() < WINDOW_CUSTOMERS && customers.hasNext()) {
+            InputCustomer input = customers.next();
+            // The jurisdiction is selected on this thread, since the concurrent requests do not keep the input's order.
+            window.add(new PendingCustomer(
+                    input,
+                    CompletableFuture.completedFuture(input)
+                            .thenApply(this::selectJurisdiction)
+                            .thenApplyAsync(this::prefetchCustomer, executor)));
         }
-        return new Window(customers, customerIds.getLineCount(), customerIds.getChecksum());
+        return window;
     }
 
-    private void finishWindow(Window window) throws IOException {
+    /** Offers the customer's issuer to the router, and returns the customer id. */
+    private String selectJurisdiction(InputCustomer input) {
+        String customerId = input.idSupplier().get();
+        router.selectJurisdiction(Router.getIssuer(customerId));
+        return customerId;
+    }
+
+    private void finishWindow(List<PendingCustomer> window) throws IOException {
         List<Rejection> rejections = new ArrayList<>();
         windowRecordCount = 0;
         windowByteCount = 0;
         Queue<PendingCustomer> nextCustomers = new ArrayDeque<>();
-        for (PendingCustomer customer : window.customers()) {
+        for (PendingCustomer customer : window) {
             nextCustomers.add(refetchLargePage(customer));
             if (nextCustomers.size() == MAX_LARGE_PAGES) {
                 finishCustomer(nextCustomers.remove(), rejections);
@@ -129,8 +133,8 @@ final class Exporter {
         }
         output.flush();
         progress.finishLines(
-                window.lineCount(),
-                window.inputChecksum(),
+                window.getLast().input().lineNumber(),
+                window.getLast().input().inputChecksum(),
                 windowRecordCount,
                 rejections,
                 windowByteCount,
@@ -139,76 +143,109 @@ final class Exporter {
 
     private PendingCustomer refetchLargePage(PendingCustomer customer) {
         return new PendingCustomer(
-                customer.line(),
+                customer.input(),
                 customer.firstPage()
                         .exceptionallyCompose(error -> error.getCause() instanceof DomicileException cause
                                         && cause.getCode() == ErrorCode.TOO_LARGE
                                 ? CompletableFuture.supplyAsync(
-                                        () -> fetchFirstPage(customer.line(), /* isPrefetch= */ false), executor)
+                                        () -> startExport(
+                                                customer.input().idSupplier().get()),
+                                        executor)
                                 : CompletableFuture.failedFuture(error)));
     }
 
     private void finishCustomer(PendingCustomer customer, List<Rejection> rejections) throws IOException {
-        EncodedPage firstPage;
         try {
-            firstPage = customer.firstPage().join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof DomicileException cause && cause.isRetryable()) {
-                throw progress.createInterruption(cause);
+            switch (customer.firstPage().join()) {
+                case EncodedCustomer encoded -> {
+                    encoded.lines().writeTo(output);
+                    countOutput(encoded.recordCount(), encoded.lines().size());
+                }
+                case UnfinishedExport export -> finishExport(export);
             }
-            rejections.add(new Rejection(customer.line().number(), Problems.create(e)));
-            return;
-        }
-        writeCustomer(firstPage);
-    }
-
-    private void writeCustomer(EncodedPage firstPage) throws IOException {
-        EncodedPage page = firstPage;
-        while (true) {
-            page.lines().writeTo(output);
-            windowByteCount += page.lines().size();
-            windowRecordCount += page.recordCount();
-            progress.reportProgress(windowRecordCount);
-            if (page.nextQuery().isEmpty()) {
-                return;
+        } catch (CompletionException | DomicileException | CommandException e) {
+            // All requests precede the customer's first line, so the output has no part of it.
+            Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+            if (cause instanceof DomicileException failure && failure.isRetryable()) {
+                throw progress.createInterruption(failure);
             }
-            page = fetchNextPage(page, page.nextQuery().get());
+            rejections.add(new Rejection(customer.input().lineNumber(), Problems.create(e)));
         }
     }
 
-    private EncodedPage fetchFirstPage(LineReader.Line line, boolean isPrefetch) {
-        byte[] bytes = line.bytes();
-        if (bytes == null) {
-            throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
-        }
-        CommandException.requireArgument(ByteString.copyFrom(bytes).isValidUtf8(), LineReader.ENCODING_ADVICE);
-        // No id starts with a quote, since it starts with its issuer.
-        String customerId =
-                bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
+    /** Fails with {@code too_large} unless one small page has all records. */
+    private FirstPage prefetchCustomer(String customerId) {
         return Retries.sendRequest(() -> router.route(customerId, client -> {
-            ScanPage page = isPrefetch
-                    ? scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS)
-                    : scanPage(client, customerId, FIRST_QUERY, RequestOptions.DEFAULT);
-            if (isPrefetch && page.nextQuery().isPresent()) {
+            ScanPage page = scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS);
+            if (page.nextQuery().isPresent()) {
                 throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
             }
-            Placement placement = client.locate(customerId);
-            return encodePage(customerId, placement.home(), placement.pinned(), page);
+            return encodeCustomer(customerId, client.locate(customerId), writer -> {
+                for (ScanPage.Entry entry : page.records()) {
+                    writer.writeRecord(entry.key().toByteString(), entry.value().toByteString(), entry.version());
+                }
+            });
         }));
     }
 
-    private EncodedPage fetchNextPage(EncodedPage previous, ScanQuery query) {
-        String customerId = previous.customerId();
-        try {
-            ScanPage page = Retries.sendRequest(() -> router.routeFrom(
-                    previous.jurisdiction(),
-                    customerId,
-                    client -> scanPage(client.asBlocking(), customerId, query, RequestOptions.DEFAULT)));
-            return encodePage(customerId, previous.home(), false, page);
-        } catch (DomicileException e) {
-            // A part of the customer is written, so the line cannot simply be skipped.
-            throw progress.createInterruption(e);
+    private FirstPage startExport(String customerId) {
+        UnfinishedExport export = Retries.sendRequest(() -> router.routeClient(
+                customerId,
+                client -> new UnfinishedExport(
+                        customerId,
+                        client.getJurisdiction(),
+                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY))));
+        if (!export.page().getCursor().isEmpty()) {
+            return export;
         }
+        // A single page is one step of the shard, so it is sorted and has no deletion.
+        return encodeCustomer(customerId, sendRequest(export, client -> client.locate(customerId)), writer -> {
+            for (StoredRecord record :
+                    Change.parseFrom(export.page().getMutations()).getMutationsList()) {
+                writer.writeRecord(record);
+            }
+        });
+    }
+
+    private void finishExport(UnfinishedExport export) throws IOException {
+        String customerId = export.customerId();
+        try (MutationSorter sorter = new MutationSorter(spillDirectory, MAX_SORT_BUFFER_BYTES)) {
+            ExportPages.readPages(
+                    export.page(),
+                    cursor -> {
+                        progress.reportProgress(windowRecordCount);
+                        return sendRequest(export, client -> readExportPage(client, customerId, cursor));
+                    },
+                    sorter);
+            CustomerWriter writer =
+                    new CustomerWriter(output, customerId, sendRequest(export, client -> client.locate(customerId)));
+            writer.writeCustomer(_ -> sorter.visitRecords(record -> {
+                writer.writeRecord(record);
+                progress.reportProgress(windowRecordCount + writer.getRecordCount());
+            }));
+            countOutput(writer.getRecordCount(), writer.getByteCount());
+        }
+    }
+
+    private void countOutput(long recordCount, long byteCount) {
+        windowRecordCount += recordCount;
+        windowByteCount += byteCount;
+        progress.reportProgress(windowRecordCount);
+    }
+
+    private <T> T sendRequest(UnfinishedExport export, Function<BlockingClient, T> request) {
+        return Retries.sendRequest(() -> router.routeFrom(
+                export.jurisdiction(), export.customerId(), client -> request.apply(client.asBlocking())));
+    }
+
+    private ExportPage readExportPage(BlockingClient client, String customerId, ByteString cursor) {
+        return OperatorCalls.readExportPage(
+                client,
+                customerId,
+                Scan.newBuilder()
+                        .setExportCursor(cursor)
+                        .setAllowsGap(includesGaps)
+                        .build());
     }
 
     private ScanPage scanPage(BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
@@ -217,36 +254,15 @@ final class Exporter {
                 : client.scan(customerId, query, options);
     }
 
-    private static EncodedPage encodePage(String customerId, String home, boolean pinned, ScanPage page) {
-        List<RecordLine> lines = new ArrayList<>();
-        if (pinned || page.records().isEmpty()) {
-            lines.add(new RecordLine(customerId, home, null, null, null, null, pinned ? true : null));
+    private static EncodedCustomer encodeCustomer(
+            String customerId, Placement placement, CustomerWriter.RecordSource records) {
+        ByteString.Output lines = ByteString.newOutput();
+        CustomerWriter writer = new CustomerWriter(lines, customerId, placement);
+        try {
+            writer.writeCustomer(records);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        page.records().forEach(entry -> lines.add(createLine(customerId, home, entry)));
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        for (RecordLine line : lines) {
-            bytes.writeBytes(StrictJson.encode(line));
-            bytes.write('\n');
-        }
-        return new EncodedPage(
-                customerId,
-                home,
-                page.jurisdiction(),
-                ByteString.copyFrom(bytes.toByteArray()),
-                page.records().size(),
-                page.nextQuery());
-    }
-
-    private static RecordLine createLine(String customerId, String home, ScanPage.Entry entry) {
-        ByteString value = entry.value().toByteString();
-        boolean isText = value.isValidUtf8();
-        return new RecordLine(
-                customerId,
-                home,
-                entry.key().decodeUtf8(),
-                isText ? value.toStringUtf8() : null,
-                isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
-                entry.version(),
-                null);
+        return new EncodedCustomer(lines.toByteString(), writer.getRecordCount());
     }
 }

@@ -2,6 +2,7 @@ package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.codec.Slice;
 import java.nio.ByteBuffer;
 
 /**
@@ -29,6 +30,14 @@ public final class SystemKeys {
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
     private SystemKeys() {}
+
+    public static boolean isSystemKey(ByteString key) {
+        return !key.isEmpty() && key.byteAt(0) == PREFIX;
+    }
+
+    public static boolean isSystemKey(Slice key) {
+        return !key.isEmpty() && key.getArray()[key.getOffset()] == PREFIX;
+    }
 
     /** The key under which the destination of a move stages one fragment of a large batch. */
     public static ByteString forFragment(int index) {

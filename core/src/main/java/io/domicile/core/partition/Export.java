@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a customer in parts while it keeps changing, for catch-up and for moves. It scans the records once, then sends
+ * Reads a customer in parts while it keeps changing, for catch-up, moves and clients. It scans the records once, then sends
  * the keys that changed since it began. When it is complete, its parts bring the receiver to the current state.
  */
 public final class Export implements ChangeObserver {
@@ -28,6 +28,9 @@ public final class Export implements ChangeObserver {
     public record Base(
             long sequence, long version, @Nullable ByteString endKey) {}
 
+    /** The objects of one entry of {@link #changedKeys}. */
+    private static final int KEY_OVERHEAD_BYTES = 112;
+
     private final Customers customers;
     private final Digest digest;
     private final @Nullable Base base;
@@ -37,6 +40,8 @@ public final class Export implements ChangeObserver {
     private final LinkedHashMap<ByteString, Integer> changedKeys = new LinkedHashMap<>();
 
     private long changedBytes;
+    private long memoryBytes;
+    private boolean omitsSystemKeys;
 
     /** The position of the scan, or null after its end. */
     private @Nullable ByteString nextKey = ByteString.EMPTY;
@@ -51,6 +56,16 @@ public final class Export implements ChangeObserver {
         this.digest = digest;
         this.base = base;
         scansDelta = base != null;
+    }
+
+    /** Restricts the export to the keys of users. The call precedes the first read. */
+    public void omitSystemKeys() {
+        omitsSystemKeys = true;
+    }
+
+    /** Returns the approximate heap size of the changed keys. */
+    public long getMemoryBytes() {
+        return memoryBytes;
     }
 
     /** Returns false once it was closed, the records were replaced or found damaged, or the store lacks the delta. */
@@ -109,12 +124,23 @@ public final class Export implements ChangeObserver {
         }
         if (nextKey == null && scansDelta && base != null && base.endKey() != null) {
             scansDelta = false;
-            nextKey = base.endKey();
+            nextKey = limitScanPosition(base.endKey());
         }
-        while (isScanned() && target.getLength() < endOffset && !changedKeys.isEmpty()) {
-            target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, readChangedRecord());
+        if (isScanned()) {
+            readChangedRecords(target, endOffset);
         }
         return Math.max(target.getLength() - startOffset, isScanned() ? 0 : maxBytes);
+    }
+
+    /**
+     * Appends the present state of changed keys until {@code target} has {@code endOffset} bytes. During the scan, this
+     * frees memory at the cost of reading some keys twice.
+     */
+    public void readChangedRecords(ProtoWriter target, long endOffset) {
+        customers.readHeader(digest.high(), digest.low(), header);
+        while (target.getLength() < endOffset && !changedKeys.isEmpty()) {
+            target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, readChangedRecord());
+        }
     }
 
     @Override
@@ -128,8 +154,14 @@ public final class Export implements ChangeObserver {
     @Override
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
+            if (omitsSystemKeys && SystemKeys.isSystemKey(mutation.getKey())) {
+                continue;
+            }
             Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
             changedBytes += mutation.getSerializedSize() - (previousSize == null ? 0 : previousSize);
+            memoryBytes += previousSize == null
+                    ? KEY_OVERHEAD_BYTES + mutation.getKey().size()
+                    : 0;
         }
     }
 
@@ -140,10 +172,17 @@ public final class Export implements ChangeObserver {
 
     private @Nullable ByteString scanSlice(ByteString fromKey, long maxBytes, Predicate<RecordView> visitor) {
         long minVersion = base != null && scansDelta ? base.version() + 1 : 0;
-        return customers
+        Predicate<RecordView> limitedVisitor =
+                omitsSystemKeys ? record -> !SystemKeys.isSystemKey(record.getKey()) && visitor.test(record) : visitor;
+        return limitScanPosition(customers
                 .getStore()
-                .scanSlice(digest, fromKey, minVersion, maxBytes, visitor)
-                .nextKey();
+                .scanSlice(digest, fromKey, minVersion, maxBytes, limitedVisitor)
+                .nextKey());
+    }
+
+    /** The system keys follow all others, so a scan that omits them ends at the first. */
+    private @Nullable ByteString limitScanPosition(@Nullable ByteString key) {
+        return omitsSystemKeys && key != null && SystemKeys.isSystemKey(key) ? null : key;
     }
 
     private boolean isExpired(RecordView record) {
@@ -153,6 +192,7 @@ public final class Export implements ChangeObserver {
     private StoredRecord readChangedRecord() {
         Map.Entry<ByteString, Integer> changed = changedKeys.pollFirstEntry();
         changedBytes -= changed.getValue();
+        memoryBytes -= KEY_OVERHEAD_BYTES + changed.getKey().size();
         StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
         // No earlier header has this version, so a delta from any of them includes the deletion.
         return record != null

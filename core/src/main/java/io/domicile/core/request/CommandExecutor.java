@@ -38,6 +38,7 @@ public final class CommandExecutor {
     private final Counters counters;
     private final RecordStore store;
     private final Locator locator;
+    private final ExportSessions exports;
     private final ResponseWriter responses;
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
@@ -57,6 +58,7 @@ public final class CommandExecutor {
             Incarnations incarnations,
             MoveDriver driver,
             Locator locator,
+            ExportSessions exports,
             ResponseWriter responses) {
         this.localShard = localShard;
         this.clock = clock;
@@ -64,17 +66,22 @@ public final class CommandExecutor {
         this.responses = responses;
         this.store = store;
         this.locator = locator;
+        this.exports = exports;
         deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
-        reads = new ReadExecutor(localShard, store, responses);
+        reads = new ReadExecutor(localShard, store, exports, responses);
         writes = new WriteExecutor(localShard, settings, counters, health, store, deduplicator, placements, responses);
     }
 
     void prefetchBatch(List<RequestView> batch) {
         homeAdvisor.prefetchStreaks(batch);
         store.prefetchRequests(batch);
+    }
+
+    void trimExportSessions() {
+        exports.trimSessions();
     }
 
     void discardStreaks() {

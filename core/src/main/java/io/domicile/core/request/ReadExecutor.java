@@ -21,15 +21,17 @@ final class ReadExecutor {
     private final RecordStore store;
     private final ResponseWriter responses;
     private final ScanPage scanPage;
+    private final ExportSessions exports;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final TransactionEvaluator.RecordReader recordReader = this::readRecord;
     private long digestHigh;
     private long digestLow;
 
-    ReadExecutor(LocalShard localShard, RecordStore store, ResponseWriter responses) {
+    ReadExecutor(LocalShard localShard, RecordStore store, ExportSessions exports, ResponseWriter responses) {
         jurisdictionName = Slice.copyOf(
                 ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
         this.store = store;
+        this.exports = exports;
         this.responses = responses;
         scanPage = new ScanPage(store);
     }
@@ -44,6 +46,8 @@ final class ReadExecutor {
         try {
             if (!request.hasScan()) {
                 evaluateTransaction(customer, request, response);
+            } else if (request.getScan().isExport()) {
+                exports.writePage(customer, request, response);
             } else if (!scanPage.tryWritePage(request, response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
@@ -61,7 +65,7 @@ final class ReadExecutor {
     }
 
     long getReadByteCount() {
-        return evaluator.getReadByteCount() + scanPage.getReadByteCount();
+        return evaluator.getReadByteCount() + scanPage.getReadByteCount() + exports.getReadByteCount();
     }
 
     void sendPlacement(
@@ -82,6 +86,10 @@ final class ReadExecutor {
 
     /** Reads the page of the request's scan, and discards it. */
     void tryScan(RequestView request) {
+        if (request.getScan().isExport()) {
+            exports.tryReads(request);
+            return;
+        }
         try {
             scanPage.tryWritePage(request, responses.beginResponse());
         } finally {

@@ -154,6 +154,7 @@ public final class RequestHandler {
     public void tick() {
         relay.tick();
         hotCustomers.startPeriod();
+        executor.trimExportSessions();
         executor.setFailingBack(partitions.hasHomeGroupLedElsewhere());
     }
 

@@ -167,11 +167,23 @@ public final class RequestValidator {
     }
 
     private static @Nullable Failure validateScan(ScanView scan) {
+        if (scan.isExport()) {
+            return validateExportCursor(scan);
+        }
         if (scan.getLimit() < 1 || scan.getLimit() > Limits.MAX_SCAN_RECORDS) {
             return reportInvalid("limit must be from 1 to " + Limits.MAX_SCAN_RECORDS + ", not " + scan.getLimit());
         }
         Failure failure = validateKey("prefix", scan.getPrefix());
         return failure != null ? failure : validateKey("cursor", scan.getAfterKey());
+    }
+
+    private static @Nullable Failure validateExportCursor(ScanView scan) {
+        try {
+            scan.parseExportCursor();
+            return null;
+        } catch (MalformedMessageException e) {
+            return reportInvalid("export_cursor is not the cursor of an export page");
+        }
     }
 
     /** UTF-8 never contains byte 0xFF, so this check also keeps users out of the system keys. */

@@ -3,12 +3,18 @@ package io.domicile.protocol.codec;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.ExportCursor;
 import io.domicile.protocol.wire.Scan;
 
 /** The {@link Scan} of a {@link RequestView}. */
 public final class ScanView {
+    private static final int MAX_EXPORT_CURSOR_BYTES = 2 * Limits.MAX_KEY_BYTES;
+
     private final Slice prefix = new Slice();
     private final Slice afterKey = new Slice();
+    private final Slice exportCursor = new Slice();
+    private boolean isExport;
     private int limit;
     private boolean reverse;
     private boolean keysOnly;
@@ -33,6 +39,19 @@ public final class ScanView {
         return keysOnly;
     }
 
+    /** Returns whether the scan has an {@code export_cursor}, which may be empty. */
+    public boolean isExport() {
+        return isExport;
+    }
+
+    /** Throws {@link MalformedMessageException} only for a request that {@link RequestValidator} refuses. */
+    public ExportCursor parseExportCursor() {
+        if (exportCursor.getLength() > MAX_EXPORT_CURSOR_BYTES) {
+            throw new MalformedMessageException("export_cursor exceeds " + MAX_EXPORT_CURSOR_BYTES + " bytes");
+        }
+        return exportCursor.parseMessage(ExportCursor.parser());
+    }
+
     /** Returns whether this is the first page of a reverse scan. */
     public boolean startsAtGreatestKey() {
         return reverse && afterKey.isEmpty();
@@ -41,6 +60,8 @@ public final class ScanView {
     void clear() {
         prefix.clear();
         afterKey.clear();
+        exportCursor.clear();
+        isExport = false;
         limit = 0;
         reverse = false;
         keysOnly = false;
@@ -55,6 +76,10 @@ public final class ScanView {
                 case (Scan.REVERSE_FIELD_NUMBER << 3) | VARINT -> reverse = reader.readBool();
                 case (Scan.KEYS_ONLY_FIELD_NUMBER << 3) | VARINT -> keysOnly = reader.readBool();
                 case (Scan.AFTER_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(afterKey);
+                case (Scan.EXPORT_CURSOR_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    isExport = true;
+                    reader.readBytes(exportCursor);
+                }
                 default -> reader.skipField(tag);
             }
         }

@@ -23,6 +23,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             RepairIT.class,
             ImportExportIT.class,
             ConditionalPutsIT.class,
+            ConcurrentExportIT.class,
             KeepHomeIT.class,
             DocumentationIT.class);
 

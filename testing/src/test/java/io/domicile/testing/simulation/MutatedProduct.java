@@ -45,14 +45,21 @@ final class MutatedProduct extends ClassLoader {
     }
 
     /** Returns a {@link SeedRunner} of the product with {@code bug}. It needs {@code workDirectory} while it runs. */
-    @SuppressWarnings("unchecked") // The reloaded class is a LongFunction<String>, but not this loader's SeedRunner.
     static LongFunction<String> createSeedRunner(PlantedBug bug, Path workDirectory)
             throws IOException, ReflectiveOperationException {
-        for (PlantedBug.Edit edit : bug.edits) {
+        return createRunner(SeedRunner.class, bug.edits, workDirectory);
+    }
+
+    /** Returns an instance of {@code runnerClass} that uses the product with {@code edits}. */
+    @SuppressWarnings("unchecked") // The reloaded class is a LongFunction<String>, but not this loader's runnerClass.
+    static LongFunction<String> createRunner(
+            Class<? extends LongFunction<String>> runnerClass, List<PlantedBug.Edit> edits, Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        for (PlantedBug.Edit edit : edits) {
             compileEdit(edit, workDirectory);
         }
         Constructor<?> constructor = new MutatedProduct(workDirectory)
-                .loadClass(SeedRunner.class.getName())
+                .loadClass(runnerClass.getName())
                 .getDeclaredConstructor();
         constructor.setAccessible(true);
         return (LongFunction<String>) constructor.newInstance();

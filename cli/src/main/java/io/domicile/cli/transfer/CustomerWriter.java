@@ -1,0 +1,73 @@
+package io.domicile.cli.transfer;
+
+import com.google.protobuf.ByteString;
+import io.domicile.client.Placement;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.server.json.StrictJson;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Base64;
+
+/** Writes the {@link RecordLine}s of one exported customer. */
+final class CustomerWriter {
+    /** Passes each record to {@link #writeRecord}. */
+    @FunctionalInterface
+    interface RecordSource {
+        void writeRecords(CustomerWriter writer) throws IOException;
+    }
+
+    private final OutputStream output;
+    private final String customerId;
+    private final Placement placement;
+    private long recordCount;
+    private long byteCount;
+
+    CustomerWriter(OutputStream output, String customerId, Placement placement) {
+        this.output = output;
+        this.customerId = customerId;
+        this.placement = placement;
+    }
+
+    /** A customer who is pinned or has no record gets a line without a key. */
+    void writeCustomer(RecordSource records) throws IOException {
+        if (placement.pinned()) {
+            writeLine(new RecordLine(customerId, placement.home(), null, null, null, null, true));
+        }
+        records.writeRecords(this);
+        if (byteCount == 0) {
+            writeLine(new RecordLine(customerId, placement.home(), null, null, null, null, null));
+        }
+    }
+
+    void writeRecord(StoredRecord record) throws IOException {
+        writeRecord(record.getKey(), record.getValue(), record.getVersion());
+    }
+
+    void writeRecord(ByteString key, ByteString value, long version) throws IOException {
+        boolean isText = value.isValidUtf8();
+        writeLine(new RecordLine(
+                customerId,
+                placement.home(),
+                key.toStringUtf8(),
+                isText ? value.toStringUtf8() : null,
+                isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
+                version,
+                null));
+        recordCount++;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void writeLine(RecordLine line) throws IOException {
+        byte[] json = StrictJson.encode(line);
+        output.write(json);
+        output.write('\n');
+        byteCount += json.length + 1;
+    }
+}
