@@ -1,4 +1,4 @@
-# The map of a discarded history removes healthy nodes (open)
+# The map of a discarded history removed healthy nodes
 
 **Found by** a model that tested [the fix for repeated incarnations](repeated-incarnation-admits-old-disk.md) on real processes.
 
@@ -15,11 +15,10 @@ one run that waited, that had not ended after 74 s.
 **Cause.** Heartbeat replies carry recovery ids, but maps do not. `Acceptor` and `MapGossip` offer maps at the handshake, before any
 heartbeat, and `TopologyHolder` keeps the higher version: 1000000012 from the discarded history, against 1000000000.
 
-**Not fixed, and no fix was attempted.** It was found about half an hour before the last CI run. Reading the code gave two designs:
-recovery ids in the maps, which changes their format and every comparison of versions; or no offer until a heartbeat has confirmed the
-sender's history, although a new node may be listed only in its own map. Neither is small, and neither was built or tested. No way to bring
-the removed nodes back was tested, nor a build from before the recovery ids.
+**Fix.** The second recovery [gets a higher number](../recovery-attestation.md), so its maps have higher versions than all discarded ones.
 
-**Test.** `RepeatedIncarnationTest.ignoresMapOfDiscardedHistoryWithSameIncarnation` is expected to fail. It puts a map with a drain on the
-discarded disk, and a healthy node stores that map. It passes without that map. It shows the adoption, not the later exit, and uses the
-simulator's exchange of maps, so a fix in the server needs its own test and the same change in `SimulatedAgent`.
+**Rejected,** from reading the code: recovery ids in the maps, which changes their format and every comparison of versions; and no offer
+until a heartbeat has confirmed the sender's history, although a new node may be listed only in its own map.
+
+**Test.** `RepeatedIncarnationTest.ignoresMapOfDiscardedHistory` puts a map with a drain on the discarded disk. With a repeated number, a
+healthy node stored that map.

@@ -8,6 +8,4 @@
 
 **Fix.** An order says that it includes plans, and `RecoveryGuard` refuses one that does not, with both versions. The old command line does not print a refusal: it fails after about 30 s with "no answer from" every node. So the nodes log the reason.
 
-**Test.** `CommandValidationTest.namesTheVersionOfARecoveryOrderWithoutPlans`.
-
-**Cost.** One field in the order. Operators must upgrade their command line.
+**Removed in 0.4.0,** with its field and test: the check served only the command line of 0.2.0. Operators upgrade theirs with the nodes.

@@ -21,6 +21,7 @@ in one run each with a copy, the original disk, an old `cluster.json`, and two f
 
 **Cost.** New fields in the order, the status and the log, and 9 bytes per heartbeat reply after a recovery.
 
-**Open.** If the discarded history has a higher number from 0.3.0, or the same number and a later clock, its disk stops the nodes of the
-present one: `RepeatedIncarnationTest.rejectsDiskOfDiscardedHistoryWithHigherIncarnation`. Clients and other jurisdictions still compare
-only numbers. Healthy nodes also [adopt the discarded map](discarded-map-removes-healthy-nodes.md).
+**Second fix.** If the discarded history had a higher number, or the same number and a later clock, its disk stopped the nodes of the present
+one, and their error advised destroying the good disks. Healthy nodes also [adopted the discarded map](discarded-map-removes-healthy-nodes.md).
+The command now [refuses to guess the number](../recovery-attestation.md), and the error advises keeping the disk until the jurisdiction serves
+without it. Tests: `RepeatedIncarnationTest.rejectsDiskOfDiscardedHistoryWithTwoRecoveries` and `RestoredDeploymentIT`.

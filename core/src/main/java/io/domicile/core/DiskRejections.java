@@ -14,8 +14,9 @@ final class DiskRejections {
             case REJECTION_REASON_OLD_INCARNATION -> "is from before the last 'region recover'";
             case UNRECOGNIZED -> "must not be used";
         };
-        return ("node %s reports that disk %016x of node %s %s; it may hold erased customers: destroy it or overwrite"
-                        + " its data directory, and start the node with an empty one")
+        return ("node %s reports that disk %016x of node %s %s. Start the node with an empty data directory, and keep"
+                        + " this one until 'status' shows that the jurisdiction serves without it. Then destroy or"
+                        + " overwrite it, because it may hold erased customers")
                 .formatted(
                         localShard.getTopology().getNode(peer.getNodeId()).name(),
                         localShard.getDiskId(),

@@ -11,7 +11,6 @@ import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
-import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
@@ -145,18 +144,6 @@ class CommandValidationTest extends ClusterFixture {
             }
         }
         parseBody(200, nodes.sendRequest("eu-app", "GET", "/healthz", ""));
-    }
-
-    @Test
-    void namesTheVersionOfARecoveryOrderWithoutPlans() throws IOException, InterruptedException {
-        try (ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
-            Request.Builder order = Request.newBuilder()
-                    .setForceRebuild(ForcedRebuild.newBuilder()
-                            .setIncarnation(1)
-                            .addDisks(Holder.newBuilder().setNodeId(1).setDiskId(2)));
-
-            assertThat(admin.sendRequest(order).getFailure().getDetail()).contains("0.2.0", "0.3.0");
-        }
     }
 
     @Test

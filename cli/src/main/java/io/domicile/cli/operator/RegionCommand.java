@@ -9,6 +9,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.recovery.Attestation;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -85,6 +87,18 @@ public final class RegionCommand {
                                     "An audit log file, or a directory of them, whose erasures are repeated. Repeatable.")
                     @Nullable
                     List<Path> auditLogs,
+            @Option(
+                            names = "--accept-lost-erasures",
+                            description = "Proceed without --receipts and --audit-logs although erased customers can"
+                                    + " reappear. The audit log records it.")
+                    boolean acceptsLostErasures,
+            @Option(
+                            names = "--highest-recovery",
+                            paramLabel = "N",
+                            description = "Attest that no earlier recovery of any jurisdiction had a number above N."
+                                    + " Required if no jurisdiction is intact. The audit log records it.")
+                    @Nullable
+                    Integer highestRecovery,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (Router router = connection.connect(Role.ADMIN)) {
@@ -98,7 +112,11 @@ public final class RegionCommand {
                 evidence.readAuditLogs(path);
             }
             RegionRecovery recovery = new RegionRecovery(router, console, location);
-            RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence);
+            Attestation attestation = new Attestation(
+                    highestRecovery == null ? OptionalInt.empty() : OptionalInt.of(highestRecovery),
+                    receipts != null || auditLogs != null,
+                    acceptsLostErasures);
+            RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence, attestation);
             RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
                     ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence))
                             .orElse(result)

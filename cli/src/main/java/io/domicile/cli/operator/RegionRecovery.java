@@ -10,6 +10,8 @@ import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.ShardReport;
+import io.domicile.core.recovery.Attestation;
+import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -86,8 +88,9 @@ final class RegionRecovery {
             }
             if (!disksToRetire.isEmpty()) {
                 lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
-                        + " stands for every disk of its node except the present one, such as a disk that was installed"
-                        + " after the copies. Run each command once those disks are destroyed, or if there were none:");
+                        + " stands for every disk of its node except the present one: the original of a copy, or a disk"
+                        + " that was installed after the copies. Run each command once those disks are destroyed, or if"
+                        + " there were none:");
                 disksToRetire.forEach(disk -> lines.add("  domicile disk retire " + disk.node() + " " + disk.diskId()));
             }
             return String.join("\n", lines);
@@ -96,6 +99,8 @@ final class RegionRecovery {
         private void addOutcome(List<String> lines) {
             lines.add("Jurisdiction %s serves again. Watch 'status', and retire the destroyed disks in 'disk list'."
                     .formatted(jurisdiction));
+            lines.add("This was recovery number " + incarnation
+                    + ". Record it outside the cluster: a later recovery can need it for --highest-recovery.");
             lines.add(("Customers who had left it were erased there. %d customers who were erased in the lost time are"
                             + " erased again. Every erasure that another jurisdiction witnessed holds, and so do %d erasures"
                             + " in the given receipts and audit logs.")
@@ -126,9 +131,11 @@ final class RegionRecovery {
     }
 
     /** Returns once every group serves, which can take as long as copying one region. */
-    Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence) {
+    Result recoverRegions(boolean acceptsDataLoss, RecoveryEvidence evidence, Attestation attestation) {
         try {
-            return previewOrRecover(acceptsDataLoss, evidence);
+            return previewOrRecover(acceptsDataLoss, evidence, attestation);
+        } catch (AttestationCheck.RefusedException e) {
+            throw new CommandException(CommandException.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
         } catch (RecoveryProcedure.BlockedException e) {
             throw new CommandException(CommandException.UNAVAILABLE, String.valueOf(e.getMessage()), e);
         }
@@ -161,7 +168,7 @@ final class RegionRecovery {
                 DiskState.listDisksToRetire(router.getTopology(), answers));
     }
 
-    private Result previewOrRecover(boolean acceptsDataLoss, RecoveryEvidence evidence) {
+    private Result previewOrRecover(boolean acceptsDataLoss, RecoveryEvidence evidence, Attestation attestation) {
         // A restored node may give the client a map that lacks the nodes that were added later.
         router.getClient(jurisdiction).updateTopology(router.getTopology());
         waitForElections();
@@ -235,6 +242,7 @@ final class RegionRecovery {
                         .toList(),
                 erased,
                 System.currentTimeMillis());
+        procedure.setAttestation(attestation);
         procedure.addMovesAbroad(movesAbroad);
         procedure.addForeignErasures(erasedAbroad);
         procedure.addRevokedUsers(evidence.listRevokedUsers());
@@ -282,7 +290,11 @@ final class RegionRecovery {
         List<ShardReport> answers = firstReports;
         while (true) {
             List<RecoveryProcedure.Report> reports = requireAllNodes(answers);
+            int previousIncarnation = procedure.getIncarnation();
             ForcedRebuild order = procedure.planOrder(router.getTopology(), reports);
+            if (procedure.getIncarnation() != previousIncarnation) {
+                console.printProgress("starting recovery number " + procedure.getIncarnation());
+            }
             JurisdictionHealth health = JurisdictionHealth.create(router.getTopology(), jurisdiction, answers);
             // Until the new map is published, a change of nodes could repeat the version of a lost map.
             boolean isMapPublished = reports.stream()

@@ -67,6 +67,9 @@ public final class RecoveryCoordinator {
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
 
+    /** Those of them that have reported a serving group since the last survey. */
+    private final Set<String> servingJurisdictions = new TreeSet<>();
+
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
     private @Nullable ProvenErasures erasures;
 
@@ -230,6 +233,9 @@ public final class RecoveryCoordinator {
             border.sendReply(message, BorderMessage.newBuilder().setIncarnationNotice(describeMap(jurisdiction)));
         } else {
             surveyedJurisdictions.put(jurisdiction, message.getIncarnationNotice());
+            if (message.getIncarnationNotice().getServing()) {
+                servingJurisdictions.add(jurisdiction);
+            }
         }
     }
 
@@ -237,6 +243,12 @@ public final class RecoveryCoordinator {
         Topology.Jurisdiction map =
                 localShard.getTopology().findJurisdiction(jurisdiction).orElseThrow();
         return IncarnationNotice.newBuilder()
+                // The catalog serves without waiting for the other jurisdictions.
+                .setServing(partitions.getAll().stream()
+                        .filter(partition ->
+                                partition.getIndex() != localShard.getTopology().getCatalogPartition())
+                        .flatMap(partition -> partition.getGroups().stream())
+                        .anyMatch(RaftGroup::isServing))
                 .setMapVersion(map.version())
                 .setHighestNodeId(map.regions().stream()
                         .flatMap(region -> region.nodes().stream())
@@ -298,6 +310,7 @@ public final class RecoveryCoordinator {
                 .setStarted(erasures != null)
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())
+                .addAllServingJurisdictions(servingJurisdictions)
                 .addAllUnknownNodeIds(listUnknownNodeIds())
                 .addAllPlans(incarnations.listPlans())
                 .addAllReleasedDisks(listReleasedDisks())
@@ -330,6 +343,7 @@ public final class RecoveryCoordinator {
     }
 
     private void surveyJurisdictions() {
+        servingJurisdictions.clear();
         Digest digest = localShard.getTopology().getFirstDigest(localShard.getShardIndex());
         for (String jurisdiction : border.listForeignJurisdictions()) {
             border.sendToReplicas(

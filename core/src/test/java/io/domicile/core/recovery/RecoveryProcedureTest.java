@@ -14,7 +14,9 @@ import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +35,11 @@ class RecoveryProcedureTest {
             List.of());
 
     private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of(), 1);
+
+    @BeforeEach
+    void setAttestation() {
+        procedure.setAttestation(new Attestation(OptionalInt.of(0), true, false));
+    }
 
     @Test
     void completesRunThatStartedOnlySomePartitions() {

@@ -20,9 +20,6 @@ public final class RecoveryGuard {
 
     /** Throws an {@link IllegalArgumentException} with the reason unless {@code survey} justifies {@code order}. */
     public static void requireJustified(ForcedRebuild order, Surveyor.Survey survey) {
-        requireArgument(
-                order.getIncludesPlans() || order.getStart() || order.getDisksCount() == 0,
-                "'region recover' needs the command line of version 0.3.0 or later, and this order is from 0.2.0");
         JurisdictionHealth health = survey.getHealth();
         MapEdits.requireRevocationLimit(survey.topology()
                 .findJurisdiction(health.name())

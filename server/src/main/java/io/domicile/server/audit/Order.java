@@ -5,6 +5,7 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,7 +29,18 @@ public record Order(
         @Nullable String diskId,
         @Nullable List<String> disks,
         @Nullable List<Topology.User> revokedUsers,
-        @Nullable String target) {
+        @Nullable String target,
+        @Nullable Recovery recovery) {
+
+    /** The recovery number of a forced rebuild, and what the operator has attested for it. */
+    public record Recovery(int number, @Nullable Integer highestRecovery, boolean acceptsLostErasures) {
+        Recovery(ForcedRebuild order) {
+            this(
+                    order.getIncarnation(),
+                    order.hasHighestRecovery() ? order.getHighestRecovery() : null,
+                    order.getAcceptsLostErasures());
+        }
+    }
 
     /** A move request that only asks for the placement version or the epoch cannot take effect. */
     public static boolean isOrder(Request request) {
@@ -59,9 +71,18 @@ public record Order(
             List<Topology.User> users = selectUnrevoked(
                     Topology.User.decodeAll(request.getForceRebuild().getRevokedUsersList()), topology);
             return new Order(
-                    "force_rebuild", null, null, null, null, null, disks, users.isEmpty() ? null : users, null);
+                    "force_rebuild",
+                    null,
+                    null,
+                    null,
+                    null,
+                    null,
+                    disks,
+                    users.isEmpty() ? null : users,
+                    null,
+                    new Recovery(request.getForceRebuild()));
         } else if (request.hasRestoreRecords()) {
-            return new Order("restore", digest.toString(), null, null, null, null, null, null, null);
+            return new Order("restore", digest.toString(), null, null, null, null, null, null, null, null);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -80,27 +101,29 @@ public record Order(
 
     public static Order describeMove(Digest digest, Optional<Topology.Location> destination) {
         String region = destination.map(location -> location.getRegion().name()).orElse(null);
-        return new Order("move", digest.toString(), null, region, null, null, null, null, null);
+        return new Order("move", digest.toString(), null, region, null, null, null, null, null, null);
     }
 
     public static Order describeErasure(Digest digest) {
-        return new Order("erase", digest.toString(), null, null, null, null, null, null, null);
+        return new Order("erase", digest.toString(), null, null, null, null, null, null, null, null);
     }
 
     public static Order describeAbort(MoveId moveId) {
-        return new Order("abort", moveId.digest().toString(), moveId.toString(), null, null, null, null, null, null);
+        return new Order(
+                "abort", moveId.digest().toString(), moveId.toString(), null, null, null, null, null, null, null);
     }
 
     public static Order describeRetirement(String node, long diskId) {
-        return new Order("retire_disk", null, null, null, node, HexFormat.of().toHexDigits(diskId), null, null, null);
+        return new Order(
+                "retire_disk", null, null, null, node, HexFormat.of().toHexDigits(diskId), null, null, null, null);
     }
 
     public static Order describeNodeChange(String action, String target) {
-        return new Order(action, null, null, null, null, null, null, null, target);
+        return new Order(action, null, null, null, null, null, null, null, target, null);
     }
 
     public static Order describeRevocation(List<Topology.User> users) {
-        return new Order("revoke", null, null, null, null, null, null, users, null);
+        return new Order("revoke", null, null, null, null, null, null, users, null, null);
     }
 
     private static List<Topology.User> selectUnrevoked(List<Topology.User> users, Topology topology) {

@@ -183,8 +183,16 @@ final class MembershipOperator {
             }
         }
         supervisor.startNodes(survivor.jurisdiction());
+        // The other jurisdictions may not serve. Complete copies know every earlier recovery and erasure.
         JsonNode result = commands.runUntilSuccess(
-                "region", "recover", survivor.region(), "--region", survivor.region(), "--accept-data-loss");
+                "region",
+                "recover",
+                survivor.region(),
+                "--region",
+                survivor.region(),
+                "--accept-data-loss",
+                "--highest-recovery=0",
+                "--accept-lost-erasures");
         log.printEvent(survivor.jurisdiction() + ": recovered to incarnation " + result.required("incarnation"));
         if (result.required("incarnation").asInt() == 0
                 || LOSS_FIELDS.stream()

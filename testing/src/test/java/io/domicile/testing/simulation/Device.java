@@ -38,6 +38,12 @@ final class Device {
     /** The customers of the replicas that had left the disk when it was restored. */
     int restoredReplicaMask;
 
+    /** The customers on the originals from which this disk was restored. An original has the same disk id. */
+    int originalCustomerMask;
+
+    /** The operator has not destroyed the last of those originals yet. */
+    boolean hasLiveOriginal;
+
     /** The maps that are durable on the disk, or else those in the node's configuration. */
     Topology topology;
 

@@ -1,6 +1,8 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.core.raft.Quorums;
+import io.domicile.core.recovery.Attestation;
+import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MapRanges;
@@ -14,9 +16,11 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs {@code region recover} in one jurisdiction whenever it is needed, and repeats a run that fails. */
@@ -49,6 +53,9 @@ final class RecoveryOperator {
 
     /** The processes that have received the map of {@link #formerHostIncarnation}. */
     private final Set<NodeProcess> updatedProcesses = new HashSet<>();
+
+    /** The highest incarnation that this operator has ordered to start. No restore erases this record. */
+    private int highestStartedIncarnation;
 
     private int blockedPollCount;
     private boolean isStarted;
@@ -93,6 +100,23 @@ final class RecoveryOperator {
         recoveryListener = listener;
     }
 
+    /** Returns a run with a true {@code --highest-recovery}, which surveys no other jurisdiction. */
+    RecoveryProcedure createAttestedRun(long wallMillis) {
+        RecoveryProcedure run = new RecoveryProcedure(List.of(), List.of(), wallMillis);
+        run.setAttestation(createAttestation());
+        return run;
+    }
+
+    /** Returns the true upper bound, from the records of all operators. */
+    Attestation createAttestation() {
+        return new Attestation(
+                IntStream.range(0, Scenario.JURISDICTIONS.size())
+                        .map(each -> cluster.getRecoveryOperator(each).highestStartedIncarnation)
+                        .max(),
+                true,
+                false);
+    }
+
     List<RecoveryProcedure.Report> listReports() {
         return cluster.listNodes(jurisdiction).stream()
                 .flatMap(node -> node.getShards().stream()
@@ -103,6 +127,9 @@ final class RecoveryOperator {
 
     /** Hands {@code order} to the node's shards, each after its own delay. */
     void sendOrder(SimulatedNode node, ForcedRebuild order) {
+        if (order.getStart()) {
+            highestStartedIncarnation = Math.max(highestStartedIncarnation, order.getIncarnation());
+        }
         if (!order.getMapJson().isEmpty()) {
             node.getAgent().installMap(RecoveryProcedure.decodeMap(order));
         }
@@ -145,10 +172,11 @@ final class RecoveryOperator {
             return owner.listDevices().stream()
                     .anyMatch(device -> device.retired && device.diskId == holder.getDiskId());
         }
-        boolean areAllDestroyed = owner.listDevices().stream()
-                .allMatch(device -> device.retired
-                        || device.heldCustomerMask == 0
-                        || (device == owner.getDevice() && cluster.nodes.contains(owner)));
+        boolean areAllDestroyed = !owner.getDevice().hasLiveOriginal
+                && owner.listDevices().stream()
+                        .allMatch(device -> device.retired
+                                || device.heldCustomerMask == 0
+                                || (device == owner.getDevice() && cluster.nodes.contains(owner)));
         if (areAllDestroyed) {
             for (Device device : owner.listDevices()) {
                 device.retiredPlaceholderIds.add(holder.getDiskId());
@@ -266,6 +294,11 @@ final class RecoveryOperator {
             List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
             others.remove(jurisdiction);
             procedure = new RecoveryProcedure(others, erasedDigests, cluster.environment.events.getNowMillis());
+            // An operator who recovers all jurisdictions knows that the command will need the bound.
+            boolean recoversAll = IntStream.range(0, Scenario.JURISDICTIONS.size())
+                    .allMatch(each -> cluster.getRecoveryOperator(each).isStarted);
+            procedure.setAttestation(
+                    recoversAll ? createAttestation() : new Attestation(OptionalInt.empty(), true, false));
             procedure.addMovesAbroad(movesAbroad);
             procedure.addForeignErasures(foreignErasedDigests);
         }
@@ -279,6 +312,10 @@ final class RecoveryOperator {
                 recordUnlistedDevices(order);
                 nodes.forEach(node -> sendOrder(node, order));
             }
+        } catch (AttestationCheck.RefusedException e) {
+            cluster.environment.trace(TraceLevel.EVENTS, () -> "RECOVER is refused: " + e.getMessage());
+            cluster.environment.addCount("recoveries_attested", 1);
+            procedure.setAttestation(createAttestation());
         } catch (RecoveryProcedure.BlockedException e) {
             cluster.environment.trace(TraceLevel.EVENTS, () -> "RECOVER fails: " + e.getMessage());
             procedure = null;
