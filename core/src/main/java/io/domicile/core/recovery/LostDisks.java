@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the disks that may hold data although no surviving holder set of a partition names them. The lost history can
@@ -24,7 +25,8 @@ final class LostDisks {
 
     /**
      * Lists the known disks on which no node runs, and one placeholder for each node that may have had an unknown disk. A
-     * witness cannot rule that out, since a disk can receive data before any witness has seen it.
+     * witness cannot rule that out, since a disk can receive data before any witness has seen it. The original
+     * of a copy is such a disk too: it has the id of the copy, whose statements would otherwise count for both.
      */
     static List<Holder> listLostDisks(Topology.Jurisdiction map, List<Report> reports) {
         Map<Integer, Long> currentDiskIds = new HashMap<>();
@@ -45,7 +47,11 @@ final class LostDisks {
                     .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
                     .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
             boolean hasKnownDisk = holders.containsKey(node.id()) || releasedDisks.containsKey(node.id());
-            if (!hasKnownDisk || !(isIntact(node, reports) || hasIntactPeer(node, map, reports))) {
+            boolean mayBeCopy = Stream.of(holders, releasedDisks)
+                    .flatMap(disks -> disks.getOrDefault(node.id(), List.of()).stream())
+                    .anyMatch(disk -> Objects.equals(currentDiskIds.get(node.id()), disk.getDiskId()));
+            boolean areAllDisksKnown = isIntact(node, reports) || (!mayBeCopy && hasIntactPeer(node, map, reports));
+            if (!hasKnownDisk || !areAllDisksKnown) {
                 long diskId = selectPlaceholderId(holders.getOrDefault(node.id(), List.of()));
                 disksById.put(diskId, createHolder(node, diskId));
             }

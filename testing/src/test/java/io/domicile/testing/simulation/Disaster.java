@@ -299,6 +299,10 @@ final class Disaster {
             if (loss == Loss.REPLACEMENT || (loss == Loss.ROLLBACK && snapshot == null)) {
                 node.replaceDevice(true);
             } else if (loss == Loss.ROLLBACK) {
+                // With more nodes, a partition can keep a trusted quorum, and then takes no part in the recovery.
+                if (cluster.listNodes(jurisdiction).size() == Topology.REGION_COUNT) {
+                    node.getDevice().originalCustomerMask |= node.getDevice().heldCustomerMask;
+                }
                 node.getDevice().disk.restoreSnapshot(snapshot.files());
                 node.getDevice().topology = snapshot.topology();
                 node.getDevice().heldCustomerMask = snapshot.heldCustomerMask();

@@ -171,6 +171,7 @@ enum PlantedBug {
             "tryReconcileCustomer(digest, records,",
             "tryReconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
+    RECOVERY_OMITS_ORIGINAL_OF_COPY("core.recovery.LostDisks", "!mayBeCopy &&", "", Invariant.RECEIPT),
     RECOVERY_REPEATS_VERSIONS(
             "core.runtime.Floors",
             "header.setVersion(Math.max(header.getVersion(), version));",

@@ -19,6 +19,7 @@ import java.util.Map;
 final class ReceiptChecker implements PlacementTracker.MoveListener {
     private final List<Device> devices;
     private final Map<TrackedMove, List<Device>> holdersByMove = new HashMap<>();
+    private final Map<TrackedMove, List<Device>> copiesByMove = new HashMap<>();
 
     /** {@code devices} lists every disk that any node has had, and grows during the run. */
     ReceiptChecker(List<Device> devices) {
@@ -29,6 +30,7 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
     public void observeMove(TrackedMove move, Move record, Machine machine) {
         if (TrackedMove.isCommitted(move.state)) {
             holdersByMove.computeIfAbsent(move, this::listHolders);
+            copiesByMove.computeIfAbsent(move, this::listCopies);
         }
         if (move.state == MoveState.MOVE_STATE_DONE) {
             checkReceipt(move, record.getReceipt());
@@ -56,6 +58,12 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
                                                 && isPlaceholder(holder, device))),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " omits " + device);
+            }
+            for (Device copy : copiesByMove.get(move)) {
+                require(
+                        receipt.getHoldersList().stream().anyMatch(holder -> isPlaceholder(holder, copy)),
+                        Invariant.RECEIPT,
+                        () -> "the receipt of " + move + " omits the original of " + copy);
             }
             long signingRegionCount = devices.stream()
                     .filter(device -> receipt.getHoldersList().stream()
@@ -87,6 +95,13 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
         return devices.stream()
                 .filter(device -> device.machine.jurisdiction == move.source
                         && (device.heldCustomerMask & move.customer.getMask()) != 0)
+                .toList();
+    }
+
+    private List<Device> listCopies(TrackedMove move) {
+        return devices.stream()
+                .filter(device -> device.machine.jurisdiction == move.source
+                        && (device.originalCustomerMask & move.customer.getMask()) != 0)
                 .toList();
     }
 

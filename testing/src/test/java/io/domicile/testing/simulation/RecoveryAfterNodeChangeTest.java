@@ -262,9 +262,9 @@ class RecoveryAfterNodeChangeTest {
     }
 
     @Test
-    void nodeGetsNoPlaceholderBesideIntactRegion() {
+    void onlyCopiesGetPlaceholderBesideIntactRegion() {
         runScript(() -> {
-            List<Copy> copies = takeCopies(firstNodes.subList(0, 2));
+            List<Copy> copies = takeCopies(firstNodes.subList(0, 1));
             cutLinksToWitnesses();
             Runnable endLoss = restoreCopies(copies, List.of(firstNodes.getLast()));
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
@@ -276,7 +276,9 @@ class RecoveryAfterNodeChangeTest {
 
             assertThat(operator.listReports())
                     .flatMap(report -> report.status().getHoldersList())
-                    .noneMatch(holder -> holder.getDiskId() == 0);
+                    .filteredOn(holder -> holder.getDiskId() == 0)
+                    .map(Holder::getNodeId)
+                    .containsOnly(firstNodes.getFirst().nodeId);
         });
     }
 
@@ -315,8 +317,8 @@ class RecoveryAfterNodeChangeTest {
                     .flatMap(report -> report.status().getHoldersList().stream())
                     .anyMatch(holder -> holder.getNodeId() == added.nodeId));
 
-            ForcedRebuild repeatedOrder = new RecoveryProcedure(List.of(), List.of(), 1)
-                    .planOrder(operator.getTopology(), operator.listReports());
+            ForcedRebuild repeatedOrder =
+                    operator.createAttestedRun(1).planOrder(operator.getTopology(), operator.listReports());
 
             assertThat(repeatedOrder.getIncarnation()).isEqualTo(2);
             assertThat(repeatedOrder.getLostDisksList())

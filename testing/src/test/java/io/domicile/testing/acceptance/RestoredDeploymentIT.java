@@ -1,0 +1,143 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.testing.harness.DataFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code region recover} needs from its operator when it runs on copies. */
+class RestoredDeploymentIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    private static final List<String> REGIONS =
+            List.of("eu-1", "eu-2", "eu-3", "us-1", "us-2", "us-3", "br-1", "br-2", "br-3");
+
+    @TempDir
+    private Path backupDirectory;
+
+    @Test
+    void recoversAllJurisdictionsToBeforeRecoveryAndErasure()
+            throws IOException, InterruptedException, ExecutionException {
+        Curl europe = new Curl(CLUSTER, "eu-1", "admin");
+        for (String customerId : List.of("eu:kept", "eu:erased")) {
+            europe.createCustomer(customerId);
+            europe.putRecord(customerId, "key", "old");
+        }
+        Path topologyFile = CLUSTER.getDirectory().resolve(ClusterDirectory.TOPOLOGY_FILE);
+        byte[] firstTopology = Files.readAllBytes(topologyFile);
+        killAndBackUp("first", REGIONS);
+        restoreAndStart("first", REGIONS.subList(0, 2));
+        REGIONS.subList(2, REGIONS.size()).forEach(region -> CLUSTER.runLocal("restart", region));
+        Path receipt = recoverFromTwoCopiesAndErase("eu:erased");
+        europe.putRecord("eu:kept", "key", "discarded");
+        killAndBackUp("discarded", REGIONS);
+        Files.write(topologyFile, firstTopology);
+        restoreAndStart("first", REGIONS);
+
+        assertThat(CLUSTER.runCommand("region", "recover", "eu-1", "--accept-data-loss")
+                        .stderr())
+                .contains("nothing was changed", "--highest-recovery N", "--accept-lost-erasures");
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<JsonNode>> runs = List.of(
+                    executor.submit(() -> recoverWithAttestation("eu-1", "--receipts=" + receipt)),
+                    executor.submit(() -> recoverWithAttestation("us-1", "--receipts=" + receipt)),
+                    executor.submit(() -> recoverWithAttestation("br-1", "--accept-lost-erasures")));
+            for (Future<JsonNode> run : runs) {
+                assertThat(run.get().required("incarnation").asInt()).isGreaterThan(3);
+            }
+        }
+
+        assertThat(europe.sendRequest("GET", "eu:erased/records/key").getField("code"))
+                .isEqualTo("customer_not_found");
+        assertThat(readAuditLog("eu-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":false");
+        assertThat(readAuditLog("br-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":true");
+        requireOnlyDiscardedDiskStops();
+        assertThat(europe.getRecord("eu:kept", "key")).isEqualTo("old");
+    }
+
+    /** Returns the file of the receipt. */
+    private Path recoverFromTwoCopiesAndErase(String customerId) throws IOException {
+        JsonNode disks =
+                runForJson("region", "recover", "eu-3", "--accept-data-loss").required("disks_to_retire");
+        assertThat(disks.findValuesAsText("node")).containsExactly("eu-1-0", "eu-2-0");
+        String moveId =
+                runForJson("customer", "erase", customerId).required("move_id").asText();
+        for (JsonNode disk : disks) {
+            String nodeName = disk.required("node").asText();
+            ClusterExtension.waitUntil(
+                    "the wait for the original of " + nodeName,
+                    () -> CLUSTER.runCommand("move", "show", moveId).stdout().contains(nodeName + " disk"));
+            runForJson("disk", "retire", nodeName, disk.required("disk_id").asText());
+        }
+        return Files.writeString(
+                backupDirectory.resolve("receipt.json"),
+                runForJson("customer", "erase", customerId, "--wait").toString());
+    }
+
+    private void requireOnlyDiscardedDiskStops() throws IOException {
+        CLUSTER.runLocal("kill", "eu-3");
+        DataFiles.replaceDirectory(backupDirectory.resolve("discarded", "eu-3"), getDataDirectory("eu-3"));
+        CLUSTER.runCommand("local", "restart", "eu-3");
+        File log = new File(CLUSTER.getNodeField("eu-3", "directory"), "server.log");
+        ClusterExtension.waitUntil(
+                "the rejection of the discarded disk", () -> contentOf(log).contains("keep this one until 'status'"));
+        assertThat(CLUSTER.readStatus().required("nodes"))
+                .filteredOn(node -> !node.required("region").asText().equals("eu-3"))
+                .allMatch(node -> node.required("state").asText().equals("running"));
+    }
+
+    private void killAndBackUp(String backupName, List<String> regions) throws IOException {
+        regions.forEach(region -> CLUSTER.runLocal("kill", region));
+        for (String region : regions) {
+            DataFiles.replaceDirectory(
+                    getDataDirectory(region), Files.createDirectories(backupDirectory.resolve(backupName, region)));
+        }
+    }
+
+    private void restoreAndStart(String backupName, List<String> regions) throws IOException {
+        for (String region : regions) {
+            DataFiles.replaceDirectory(backupDirectory.resolve(backupName, region), getDataDirectory(region));
+            CLUSTER.runLocal("restart", region);
+        }
+    }
+
+    private static JsonNode recoverWithAttestation(String region, String erasureOption) throws IOException {
+        return runForJson("region", "recover", region, "--accept-data-loss", "--highest-recovery=3", erasureOption);
+    }
+
+    private static JsonNode runForJson(String... arguments) throws IOException {
+        String[] command =
+                Stream.concat(Stream.of(arguments), Stream.of("--output=json")).toArray(String[]::new);
+        return ClusterExtension.MAPPER.readTree(
+                CLUSTER.runCommand(command).requireSuccess().stdout());
+    }
+
+    private static String readAuditLog(String region) throws IOException {
+        try (Stream<Path> paths = Files.walk(Path.of(CLUSTER.getNodeField(region, "directory")))) {
+            return paths.filter(path -> path.getParent().endsWith("audit"))
+                    .map(path -> contentOf(path.toFile()))
+                    .collect(Collectors.joining());
+        }
+    }
+
+    private static Path getDataDirectory(String region) {
+        return Path.of(CLUSTER.getNodeField(region, "data_directory"));
+    }
+}
