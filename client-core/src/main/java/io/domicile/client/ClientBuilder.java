@@ -2,6 +2,7 @@ package io.domicile.client;
 
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.SharedTopology;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Connector;
@@ -171,8 +172,14 @@ public final class ClientBuilder {
         SharedTopology sharedTopology = new SharedTopology(clusterTopology);
         List<IoWorker> workers = new ArrayList<>();
         for (EventExecutor loop : loops) {
-            workers.add(
-                    new IoWorker((EventLoop) loop, sharedTopology, identity.region(), settings, tls, isolationCheck));
+            workers.add(new IoWorker(
+                    (EventLoop) loop,
+                    sharedTopology,
+                    identity.region(),
+                    settings,
+                    tls,
+                    Digester.computeFingerprint(secret),
+                    isolationCheck));
         }
         DomicileClient client = new DomicileClient(
                 sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup, closeAction));

@@ -90,12 +90,13 @@ final class IoWorker implements ClientNetwork {
             String region,
             ClientSettings settings,
             TlsContexts tls,
+            String secretFingerprint,
             BooleanSupplier isolationCheck) {
         this.isolationCheck = isolationCheck;
         this.loop = loop;
         this.topology = topology;
         this.tls = tls;
-        this.connector = new Connector(tls);
+        this.connector = new Connector(tls, secretFingerprint);
         this.maxOutstandingCount = settings.maxOutstandingRequests();
         this.inbox = new MpscChunkedAtomicArrayQueue<>(
                 MAX_CALLS_PER_TASK,

@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.schedule.BackgroundWork;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,9 +47,14 @@ public final class Shard {
 
     /** Builds the shard and replays its write-ahead log. */
     public Shard(ShardIdentity identity, ShardSettings settings, Host host) {
+        this(identity, settings, host, _ -> {});
+    }
+
+    /** Also passes each replayed record to {@code replayObserver}. */
+    public Shard(ShardIdentity identity, ShardSettings settings, Host host, Consumer<ByteString> replayObserver) {
         startsUntrusted = identity.untrusted();
         components = new ShardComponents(identity, settings, host, new ShardCallbacks(this));
-        components.replayLog();
+        components.replayLog(replayObserver);
     }
 
     /** Notes, before {@link #start}, that an upgrade cannot rule out a restore of the disk. */

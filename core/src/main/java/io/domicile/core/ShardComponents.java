@@ -1,5 +1,6 @@
 package io.domicile.core;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -56,6 +57,7 @@ import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Constructs the parts of one {@link Shard}, and passes each the devices and services that its constructor names. */
@@ -206,11 +208,12 @@ final class ShardComponents {
         peerInbox = createPeerInbox();
     }
 
-    void replayLog() {
+    void replayLog(Consumer<ByteString> observer) {
         long[] recordCount = {0};
         log.replay(record -> {
             recordCount[0]++;
             LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, storeCommits, record);
+            observer.accept(record);
         });
         storeCommits.finishReplay(log.getLastPosition() - recordCount[0] + 1);
         lifecycle.finishReplay();

@@ -28,6 +28,11 @@ public final class Digester {
         }
     }
 
+    /** Identifies {@code clusterSecret} without revealing it. The hashed text is no valid customer id. */
+    public static String computeFingerprint(byte[] clusterSecret) {
+        return new Digester(clusterSecret).computeDigest("fingerprint").toString();
+    }
+
     public Digest computeDigest(String customerId) {
         byte[] hash = mac.doFinal(customerId.getBytes(StandardCharsets.UTF_8));
         return new Digest((long) LONGS.get(hash, 0), (long) LONGS.get(hash, Long.BYTES));

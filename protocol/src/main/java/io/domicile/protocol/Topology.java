@@ -295,6 +295,10 @@ public record Topology(
                 .count();
     }
 
+    public List<String> listJurisdictionNames() {
+        return jurisdictions.stream().map(Jurisdiction::name).toList();
+    }
+
     public List<Location> listRegions() {
         List<Location> locations = new ArrayList<>();
         for (Jurisdiction jurisdiction : jurisdictions) {

@@ -28,6 +28,7 @@ import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.RevocationFilter;
+import io.domicile.server.net.SecretVerifier;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.warmup.WarmUpThread;
 import io.domicile.storage.directory.DataDirectory;
@@ -45,6 +46,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -78,6 +80,8 @@ public final class DomicileServer implements AutoCloseable {
     private final DataDirectory directory;
     private final TopologyHolder holder;
     private final NodeTls tls;
+    private final SettingsFile settingsFile;
+    private final SecretVerifier secretVerifier;
     private final MapGossip gossip;
     private final RevocationFilter revocations;
     private final NodeMetrics metrics;
@@ -102,7 +106,15 @@ public final class DomicileServer implements AutoCloseable {
     private @Nullable HttpApi httpApi;
     private @Nullable NodeMonitor monitor;
 
-    private DomicileServer(NodeSetup setup, DataDirectory directory, TopologyHolder holder, AuditLog auditLog) {
+    private DomicileServer(
+            NodeSetup setup,
+            DataDirectory directory,
+            SettingsFile settingsFile,
+            TopologyHolder holder,
+            AuditLog auditLog) {
+        this.settingsFile = settingsFile;
+        this.secretVerifier =
+                new SecretVerifier(setup.topology, setup.location, setup.secretFingerprint, this::stopWithReason);
         this.auditLog = auditLog;
         this.setup = setup;
         this.directory = directory;
@@ -118,9 +130,15 @@ public final class DomicileServer implements AutoCloseable {
         this.httpLoops =
                 EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
         this.gossip = new MapGossip(
-                handshakeLoops.next(), holder, setup::applyDialOverrides, tls, setup.location.regionIndex());
+                handshakeLoops.next(),
+                holder,
+                setup::applyDialOverrides,
+                tls,
+                secretVerifier,
+                setup.location.regionIndex());
         this.appliedRevocations = gossip.getFirstLocalExchange().thenCompose(_ -> awaitQueuedTasks());
-        this.revocations = new RevocationFilter(holder, appliedRevocations::isDone);
+        this.revocations =
+                new RevocationFilter(holder, () -> appliedRevocations.isDone() && secretVerifier.isVerified());
         holder.addRevocationListener(revocations::closeRevoked);
         this.clients = new LoopClients(setup, holder, () -> shards.stream().anyMatch(ShardRunner::isIsolated));
         this.timers = new NodeTimers(setup, directory, metrics);
@@ -148,9 +166,11 @@ public final class DomicileServer implements AutoCloseable {
                 setup.node.name(),
                 setup.topology.shardCount());
         DataDirectory directory = DataDirectory.open(config.dataDirectory(), stamp, restored);
+        SettingsFile settingsFile;
         TopologyHolder holder;
         AuditLog auditLog;
         try {
+            settingsFile = new SettingsFile(setup);
             holder = new TopologyHolder(config.dataDirectory(), setup.topology, setup.node.id());
             auditLog = new AuditLog(
                     requireNonNullElse(
@@ -160,7 +180,7 @@ public final class DomicileServer implements AutoCloseable {
             directory.close();
             throw e;
         }
-        DomicileServer server = new DomicileServer(setup, directory, holder, auditLog);
+        DomicileServer server = new DomicileServer(setup, directory, settingsFile, holder, auditLog);
         try {
             // Not in the background: two threads that initialize dependent classes can deadlock.
             ClassPreloader.preloadModules();
@@ -243,10 +263,13 @@ public final class DomicileServer implements AutoCloseable {
                 new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
         logs.startRecovery(directory, setup.diskDecorator, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
+        CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {
-            LinkContext links = new LinkContext(shardLoops.next(), index, tls, gossip::requestExchange);
+            LinkContext links =
+                    new LinkContext(shardLoops.next(), index, tls, setup.secretFingerprint, gossip::requestExchange);
             opening.add(CompletableFuture.supplyAsync(
-                    () -> new ShardRunner(setup, directory, logs, holder.getTopology(), links, auditor, metrics),
+                    () -> new ShardRunner(
+                            setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
                     links.loop()));
         }
         CompletionException failure = null;
@@ -261,6 +284,10 @@ public final class DomicileServer implements AutoCloseable {
             throw new IOException("cannot open the shards of " + setup.config.dataDirectory() + ": "
                     + Logging.describeWithoutContents(failure));
         }
+        if (idSample == null || idSample.provesSecret()) {
+            secretVerifier.markVerified();
+        }
+        secretVerifier.runWhenAgreed(() -> Thread.ofPlatform().name("settings").start(settingsFile::writeIfMissing));
         // Before the acceptor admits a new node, the shards must know it.
         holder.addPreparer(topology -> {
             Topology dialTopology = setup.applyDialOverrides(topology);
@@ -289,7 +316,7 @@ public final class DomicileServer implements AutoCloseable {
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),
-                this::hasAllReplicas,
+                this::findUnfinishedStartupStep,
                 serviceLoop);
         holder.addListener(clients::updateTopology);
         DomicileClient client = clients.getClient(serviceLoop);
@@ -341,6 +368,14 @@ public final class DomicileServer implements AutoCloseable {
                 catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory(), List.copyOf(shards)),
                 new ProcessMeter(setup.config.dataDirectory()));
+    }
+
+    private Optional<String> findUnfinishedStartupStep(List<ShardStatus> statuses) {
+        return hasAllReplicas(statuses)
+                ? Optional.empty()
+                : Optional.of(secretVerifier
+                        .describeWait()
+                        .orElse("the node has not received the map, or has not opened all its replicas"));
     }
 
     /** The map that an added node is installed with gives it no replica, so that map alone proves nothing. */
@@ -402,6 +437,7 @@ public final class DomicileServer implements AutoCloseable {
                 contexts,
                 holder,
                 setup.clusterSecret,
+                secretVerifier::isVerified,
                 shardIndex -> shards.get(shardIndex).getLoop(),
                 connection -> {
                     handshakes.removeChannel(connection.getChannel());
@@ -457,6 +493,7 @@ public final class DomicileServer implements AutoCloseable {
         timers.close();
         stopLoops(handshakeLoops, 0);
         holder.close();
+        settingsFile.close();
         clients.close();
         stopLoops(httpLoops, HANDOVER_POLL_MILLIS);
         shards.forEach(ShardRunner::close);

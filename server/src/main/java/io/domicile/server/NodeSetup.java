@@ -2,6 +2,7 @@ package io.domicile.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Volume;
@@ -31,6 +32,7 @@ final class NodeSetup {
 
     final Topology.Location location;
     final byte[] clusterSecret;
+    final String secretFingerprint;
     final NodeCertificates certificates;
     final Volume volume;
 
@@ -54,6 +56,7 @@ final class NodeSetup {
         location = topology.locateNode(node.id());
         getDialOverrides().keySet().forEach(name -> findNode("dial_overrides", name));
         clusterSecret = NodeConfig.readClusterSecret(config.clusterSecretFile());
+        secretFingerprint = Digester.computeFingerprint(clusterSecret);
         volume = VolumeInspector.inspectVolume(config.dataDirectory()).createVolume();
         checkForeignAuthorities();
         certificates = new NodeCertificates(
@@ -69,6 +72,11 @@ final class NodeSetup {
     /** Returns {@code current} with the addresses at which this node reaches the others. */
     Topology applyDialOverrides(Topology current) {
         return Addresses.applyOverrides(current, getDialOverrides());
+    }
+
+    String describeWrongSecret(String evidence) {
+        return "cluster_secret_file " + config.clusterSecretFile() + " is not this cluster's secret: " + evidence
+                + "; replace it with authorities/cluster.secret of the cluster directory, and start again";
     }
 
     private Map<String, AddressOverride> getDialOverrides() {

@@ -80,7 +80,11 @@ final class ShardRunner implements ShardInput {
     private boolean closed;
     private volatile boolean hasTrustedReplica;
 
-    /** Opens the shard's files and replays its log. It must be called on {@code loop}. */
+    /**
+     * Opens the shard's files and replays its log. It must be called on {@code loop}.
+     *
+     * @param idSample receives the shard's customer ids, unless it is null
+     */
     ShardRunner(
             NodeSetup setup,
             DataDirectory directory,
@@ -88,7 +92,8 @@ final class ShardRunner implements ShardInput {
             Topology topology,
             LinkContext links,
             RequestAuditor auditor,
-            NodeMetrics metrics) {
+            NodeMetrics metrics,
+            @Nullable CustomerIdSample idSample) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
         idVerifier = new CustomerIdVerifier(new Digester(setup.clusterSecret));
@@ -129,7 +134,11 @@ final class ShardRunner implements ShardInput {
                             storage.scheduler(),
                             setup.volume,
                             setup.certificates,
-                            storage.computeQueue()));
+                            storage.computeQueue()),
+                    idSample == null ? _ -> {} : idSample::addLogRecord);
+            if (idSample != null) {
+                idSample.addStoredCustomers(storage.store());
+            }
             if (directory.isUnverified()) {
                 shard.markUnverified();
             }

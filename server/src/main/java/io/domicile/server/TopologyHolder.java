@@ -300,10 +300,10 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         return file + " is damaged (" + cause + "); replace it with the same file of another node";
     }
 
-    /** A topology and the JSON tree of its encoding have the same checksum. */
-    private static long computeChecksum(Object topology) {
+    /** A value and the JSON tree of its encoding have the same checksum. */
+    static long computeChecksum(Object value) {
         CRC32C checksum = new CRC32C();
-        checksum.update(StrictJson.encode(topology));
+        checksum.update(StrictJson.encode(value));
         return checksum.getValue();
     }
 

@@ -42,6 +42,7 @@ final class RunningCluster {
     private final Map<String, HttpClient> clients = new HashMap<>();
     private final List<DomicileClient> javaClients = new ArrayList<>();
     private final Map<String, DomicileServer> servers = new HashMap<>();
+    private final Map<String, Path> secretFiles = new HashMap<>();
     private BiFunction<String, Disk, Disk> diskDecorator = (_, disk) -> disk;
 
     RunningCluster(TestCluster cluster) throws IOException {
@@ -75,6 +76,10 @@ final class RunningCluster {
 
     void writeTopologyFile(String node, Topology contents) throws IOException {
         Files.write(cluster.getFile(node + "-topology.json"), StrictJson.encode(contents));
+    }
+
+    void setSecretFile(String node, Path file) {
+        secretFiles.put(node, file);
     }
 
     /** Formats and starts the initial nodes, and waits until they are ready. */
@@ -163,7 +168,7 @@ final class RunningCluster {
                 NodeConfig.FORMAT_VERSION,
                 node,
                 cluster.getFile(node + "-topology.json"),
-                cluster.getFile("cluster.secret"),
+                secretFiles.getOrDefault(node, cluster.getFile("cluster.secret")),
                 cluster.getFile(node),
                 cluster.getFile("server.log"),
                 "trace",

@@ -2,6 +2,7 @@ package io.domicile.transport;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
@@ -26,8 +27,10 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -45,6 +48,8 @@ public final class Acceptor {
     private final TlsContexts tls;
     private final TopologySource topologySource;
     private final ByteString clusterSecret;
+    private final String secretFingerprint;
+    private final BooleanSupplier hasVerifiedSecret;
     private final IntFunction<EventLoop> shardLoops;
     private final Function<Connection, ConnectionListener> listenerFactory;
     private final BiConsumer<Connection, Runnable> admission;
@@ -60,6 +65,7 @@ public final class Acceptor {
                 tls,
                 topologySource,
                 clusterSecret,
+                () -> true,
                 shardLoops,
                 listenerFactory,
                 (connection, activation) -> activation.run());
@@ -68,6 +74,7 @@ public final class Acceptor {
     /**
      * Creates an acceptor.
      *
+     * @param hasVerifiedSecret until it is true, no client receives {@code clusterSecret}
      * @param shardLoops returns the event loop of a shard index
      * @param listenerFactory called on the shard's loop for each accepted connection
      * @param admission called on that loop before; it runs the action there, now or later, to complete the handshake
@@ -76,6 +83,7 @@ public final class Acceptor {
             TlsContexts tls,
             TopologySource topologySource,
             byte[] clusterSecret,
+            BooleanSupplier hasVerifiedSecret,
             IntFunction<EventLoop> shardLoops,
             Function<Connection, ConnectionListener> listenerFactory,
             BiConsumer<Connection, Runnable> admission) {
@@ -83,6 +91,8 @@ public final class Acceptor {
         this.tls = tls;
         this.topologySource = topologySource;
         this.clusterSecret = ByteString.copyFrom(clusterSecret);
+        this.secretFingerprint = Digester.computeFingerprint(clusterSecret);
+        this.hasVerifiedSecret = hasVerifiedSecret;
         this.shardLoops = shardLoops;
         this.listenerFactory = listenerFactory;
     }
@@ -142,12 +152,13 @@ public final class Acceptor {
         require(
                 isForeign == (hello.getKind() == ConnectionKind.CONNECTION_KIND_BORDER),
                 "a certificate of jurisdiction " + peer.jurisdiction() + " cannot open a " + hello.getKind());
-        require(
-                isBootstrap(hello)
-                        || (hello.getPartitionCount() == topology.partitionCount()
-                                && hello.getShardCount() == topology.shardCount()),
-                "the initiator has " + hello.getPartitionCount() + " partitions and " + hello.getShardCount()
-                        + " shards; this node has " + topology.partitionCount() + " and " + topology.shardCount());
+        Optional<String> difference = isBootstrap(hello)
+                ? Optional.empty()
+                : SettingsComparison.findDifference(hello, topology, secretFingerprint);
+        if (difference.isPresent()) {
+            throw new SettingsMismatchException(
+                    peer.name() + " has other settings: " + difference.get(), hasVerifiedSecret.getAsBoolean());
+        }
         require(
                 hello.getShardIndex() >= 0 && hello.getShardIndex() < topology.shardCount(),
                 "shard_index must be less than " + topology.shardCount() + ", not " + hello.getShardIndex());
@@ -180,6 +191,7 @@ public final class Acceptor {
             topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
         }
         return startWelcome(hello)
+                .setHasVerifiedSecret(hasVerifiedSecret.getAsBoolean())
                 .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()).toBuilder()
                         .setHasTrustedReplica(topologySource.hasTrustedReplica()))
                 .build();
@@ -198,6 +210,16 @@ public final class Acceptor {
                         .setClusterSecret(clusterSecret)
                         .build()
                 : startWelcome(hello).build();
+    }
+
+    /** The admission may have delayed the handshake until after a revocation, or after the secret's verification. */
+    private Optional<String> findRefusalAfterAdmission(Connection connection) {
+        if (topologySource.isRevoked(connection.getPeer())) {
+            return Optional.of(connection.getPeer().describeRevocation());
+        }
+        return isBootstrap(connection.getHello()) && !hasVerifiedSecret.getAsBoolean()
+                ? Optional.of("it has not verified its cluster secret with the other nodes; /readyz has the details")
+                : Optional.empty();
     }
 
     private static void sendLastFrame(Channel channel, Welcome welcome) {
@@ -250,10 +272,11 @@ public final class Acceptor {
                 checkMembership(topology, peer, hello);
             } catch (HandshakeException e) {
                 LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
-                Welcome refusal = startWelcome(hello)
-                        .setRefusal(String.valueOf(e.getMessage()))
-                        .build();
-                sendLastFrame(channel, refusal);
+                Welcome.Builder refusal = startWelcome(hello).setRefusal(String.valueOf(e.getMessage()));
+                if (e instanceof SettingsMismatchException mismatch) {
+                    refusal.setHasOtherSettings(true).setHasVerifiedSecret(mismatch.isAcceptorVerified());
+                }
+                sendLastFrame(channel, refusal.build());
                 return;
             }
             Welcome welcome = createWelcome(topology, hello);
@@ -277,13 +300,12 @@ public final class Acceptor {
             if (!channel.isActive()) {
                 return;
             }
-            // The admission may have delayed the handshake until after a revocation.
-            if (topologySource.isRevoked(connection.getPeer())) {
+            Optional<String> refusal = findRefusalAfterAdmission(connection);
+            if (refusal.isPresent()) {
                 sendLastFrame(
                         channel,
-                        Welcome.newBuilder()
-                                .setFormatVersion(welcome.getFormatVersion())
-                                .setRefusal(connection.getPeer().describeRevocation())
+                        startWelcome(connection.getHello())
+                                .setRefusal(refusal.get())
                                 .build());
                 return;
             }

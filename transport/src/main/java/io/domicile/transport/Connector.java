@@ -38,13 +38,15 @@ public final class Connector {
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
     private final TlsContexts tls;
+    private final String secretFingerprint;
 
     /** A node's answer to a {@link MapOffer}. {@code maps} are those that it has newer. */
     public record MapReply(
             Map<String, Long> versions,
             List<Topology.Jurisdiction> maps,
             List<Topology.User> revokedUsers,
-            boolean hasTrustedReplica) {}
+            boolean hasTrustedReplica,
+            boolean hasVerifiedSecret) {}
 
     /** What a client needs to route requests. */
     public static final class ClusterDescription {
@@ -65,7 +67,14 @@ public final class Connector {
         }
     }
 
+    /** Creates a connector for a client that does not know the cluster secret. */
     public Connector(TlsContexts tls) {
+        this(tls, "");
+    }
+
+    /** Creates a connector that only nodes with the secret of {@code secretFingerprint} accept. */
+    public Connector(TlsContexts tls, String secretFingerprint) {
+        this.secretFingerprint = secretFingerprint;
         this.tls = tls;
     }
 
@@ -192,7 +201,8 @@ public final class Connector {
                                 welcome.getMaps().getVersionsMap(),
                                 MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()),
                                 MapOffers.listRevocations(welcome.getMaps(), topology),
-                                welcome.getMaps().getHasTrustedReplica());
+                                welcome.getMaps().getHasTrustedReplica(),
+                                welcome.getHasVerifiedSecret());
                     }
                 };
         CompletableFuture<MapReply> result = new CompletableFuture<>();
@@ -221,12 +231,13 @@ public final class Connector {
         return kind == ConnectionKind.CONNECTION_KIND_BORDER ? node.borderPort() : node.port();
     }
 
-    private static Hello.Builder createHello(Topology topology, ConnectionKind kind) {
-        return createHello()
-                .setFormatVersion(Connection.getFormatVersion(kind))
-                .setKind(kind)
-                .setPartitionCount(topology.partitionCount())
-                .setShardCount(topology.shardCount());
+    private Hello.Builder createHello(Topology topology, ConnectionKind kind) {
+        return SettingsComparison.addSettings(
+                createHello()
+                        .setFormatVersion(Connection.getFormatVersion(kind))
+                        .setKind(kind),
+                topology,
+                secretFingerprint);
     }
 
     private static Hello.Builder createHello() {
@@ -292,8 +303,10 @@ public final class Connector {
             }
             Welcome welcome = Frames.parseMessage(Welcome.parser(), frame);
             if (!welcome.getRefusal().isEmpty()) {
-                throw new HandshakeException(
-                        "node " + peer.name() + " refused the connection: " + welcome.getRefusal());
+                String message = "node " + peer.name() + " refused the connection: " + welcome.getRefusal();
+                throw welcome.getHasOtherSettings()
+                        ? new SettingsMismatchException(message, welcome.getHasVerifiedSecret())
+                        : new HandshakeException(message);
             }
             if (welcome.getFormatVersion() != hello.getFormatVersion()) {
                 throw new HandshakeException("node " + peer.name() + " speaks format version "

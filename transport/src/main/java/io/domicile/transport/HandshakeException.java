@@ -3,7 +3,7 @@ package io.domicile.transport;
 import java.io.IOException;
 
 /** The remote end has the wrong identity, format version or topology, or has refused ours. */
-public final class HandshakeException extends IOException {
+public sealed class HandshakeException extends IOException permits SettingsMismatchException {
     private static final long serialVersionUID = 1;
 
     public HandshakeException(String message) {

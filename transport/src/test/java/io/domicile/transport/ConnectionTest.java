@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -70,6 +71,7 @@ class ConnectionTest {
     private TestAuthority us;
     private TestAuthority br;
     private Map<String, Path> caFiles;
+    private byte[] initiatorSecret = SECRET;
     private int port;
     private int borderPort;
 
@@ -165,6 +167,19 @@ class ConnectionTest {
         } finally {
             nioGroup.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();
         }
+    }
+
+    @Test
+    void refusesClientAndForeignNodeWithAnotherSecret() throws Exception {
+        TlsContexts appTls = TlsContexts.createLocal(eu.issueCredentials(APP));
+        initiatorSecret = new byte[] {42};
+
+        assertThatThrownBy(() -> connectBorder(us, US_NODE))
+                .hasCauseInstanceOf(SettingsMismatchException.class)
+                .hasMessageContaining("cluster_secret_file");
+        assertThatThrownBy(() -> connectNode(appTls, createTopology(2, port, 0), 0, CONNECTION_KIND_CLIENT))
+                .hasMessageContaining("cluster_secret_file");
+        assertThat(acceptedConnections).isEmpty();
     }
 
     @Test
@@ -300,7 +315,7 @@ class ConnectionTest {
             @Override
             public void handleClose(@Nullable Throwable cause) {}
         };
-        return new Connector(tls)
+        return new Connector(tls, Digester.computeFingerprint(initiatorSecret))
                 .connectNode(acceptorGroup.next(), topology, topology.getNode(nodeId), kind, 1, 2, opened -> listener)
                 .get();
     }

@@ -5,6 +5,7 @@ import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.deploy.FirstStart;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.SettingsFile;
 import io.domicile.server.TopologyHolder;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.directory.LogDirectory;
@@ -85,6 +86,8 @@ final class NodeAudit {
             scannedDirectories.add(directory.getStoreDirectory(shardIndex));
         }
         Set<Path> metadataFiles = new HashSet<>(directory.listMetadataFiles());
+        metadataFiles.add(directory.getPath().resolve(SettingsFile.FILE_NAME));
+        metadataFiles.add(directory.getPath().resolve(SettingsFile.FILE_NAME + DataDirectory.TEMPORARY_SUFFIX));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.SPARE_FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.PREVIOUS_FILE_NAME));

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Collects the status of a node's shards, and judges health and readiness from it. Thread-safe. */
@@ -16,7 +16,7 @@ public final class NodeMonitor {
 
     private final List<Supplier<CompletableFuture<ShardStatus>>> shards;
     private final int regionIndex;
-    private final Predicate<List<ShardStatus>> hasAllReplicas;
+    private final Function<List<ShardStatus>, Optional<String>> startupCheck;
     private final Executor executor;
     private volatile boolean stopping;
 
@@ -25,15 +25,15 @@ public final class NodeMonitor {
      *
      * @param regionIndex the index of the node's region in its jurisdiction
      * @param shards each requests the status of one shard from its thread
-     * @param hasAllReplicas tests whether the statuses have every replica that the node should have
+     * @param startupCheck returns which step of its start a node with these statuses has not finished, or empty
      * @param executor completes the returned futures, so that callbacks never run on a shard's thread
      */
     public NodeMonitor(
             int regionIndex,
             List<Supplier<CompletableFuture<ShardStatus>>> shards,
-            Predicate<List<ShardStatus>> hasAllReplicas,
+            Function<List<ShardStatus>, Optional<String>> startupCheck,
             Executor executor) {
-        this.hasAllReplicas = hasAllReplicas;
+        this.startupCheck = startupCheck;
         this.regionIndex = regionIndex;
         this.shards = List.copyOf(shards);
         this.executor = executor;
@@ -76,8 +76,10 @@ public final class NodeMonitor {
     }
 
     private Optional<String> findUnreadyGroups(List<Optional<ShardStatus>> statuses) {
-        if (!hasAllReplicas.test(statuses.stream().flatMap(Optional::stream).toList())) {
-            return Optional.of("the node has not received the map, or has not opened all its replicas");
+        Optional<String> unfinishedStep =
+                startupCheck.apply(statuses.stream().flatMap(Optional::stream).toList());
+        if (unfinishedStep.isPresent()) {
+            return unfinishedStep;
         }
         List<GroupStatus> groups = statuses.stream()
                 .flatMap(Optional::stream)

@@ -8,4 +8,5 @@ import java.util.function.IntConsumer;
  *
  * @param refusalListener receives the id of a node that refused a link during the handshake
  */
-public record LinkContext(EventLoop loop, int shardIndex, NodeTls tls, IntConsumer refusalListener) {}
+public record LinkContext(
+        EventLoop loop, int shardIndex, NodeTls tls, String secretFingerprint, IntConsumer refusalListener) {}

@@ -179,7 +179,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
 
     private Future<Connection> dialNode(
             int nodeId, int lane, Function<Connection, ConnectionListener> listenerFactory) {
-        return new Connector(tls)
+        return new Connector(tls, context.secretFingerprint())
                 .connectNode(
                         context.loop(),
                         topology,

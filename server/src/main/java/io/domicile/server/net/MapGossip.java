@@ -2,6 +2,7 @@ package io.domicile.server.net;
 
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Connector;
+import io.domicile.transport.SettingsMismatchException;
 import io.domicile.transport.TlsContexts;
 import io.domicile.transport.TopologySource;
 import io.netty.channel.EventLoop;
@@ -39,6 +40,7 @@ public final class MapGossip {
     private final TopologySource source;
     private final UnaryOperator<Topology> dialOverrides;
     private final NodeTls tls;
+    private final SecretVerifier secretVerifier;
 
     /** The ids of the nodes with a running or just finished exchange. */
     private final Set<Integer> busyNodeIds = ConcurrentHashMap.newKeySet();
@@ -55,7 +57,9 @@ public final class MapGossip {
             TopologySource source,
             UnaryOperator<Topology> dialOverrides,
             NodeTls tls,
+            SecretVerifier secretVerifier,
             int regionIndex) {
+        this.secretVerifier = secretVerifier;
         this.regionIndex = regionIndex;
         this.loop = loop;
         this.source = source;
@@ -67,6 +71,7 @@ public final class MapGossip {
     public void start() {
         loop.scheduleWithFixedDelay(() -> runRound(1), 0, ROUND_INTERVAL_SECONDS, TimeUnit.SECONDS);
         runOnLoop(this::retryLocalExchanges);
+        runOnLoop(this::repeatRoundsUntilVerified);
     }
 
     /**
@@ -127,7 +132,7 @@ public final class MapGossip {
             }
             CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
             firstAnswers.add(firstAnswer);
-            Connector connector = new Connector(Objects.requireNonNull(tls.border()));
+            Connector connector = new Connector(Objects.requireNonNull(tls.border()), secretVerifier.getFingerprint());
             for (Topology.Region region : map.regions()) {
                 selectSources(region)
                         .forEach(node -> connector
@@ -160,6 +165,13 @@ public final class MapGossip {
         loop.schedule(this::retryLocalExchanges, LOCAL_RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    private void repeatRoundsUntilVerified() {
+        if (!secretVerifier.isVerified()) {
+            runRound(1);
+            loop.schedule(this::repeatRoundsUntilVerified, NODE_COOLDOWN_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void runRound(int fanout) {
         for (Topology.Jurisdiction map : source.getTopology().jurisdictions()) {
             List<Topology.Node> nodes = new ArrayList<>();
@@ -180,17 +192,22 @@ public final class MapGossip {
                 .name()
                 .equals(tls.local().getIdentity().jurisdiction());
         TlsContexts contexts = isForeign ? Objects.requireNonNull(tls.border()) : tls.local();
-        return new Connector(contexts).exchangeMaps(loop, topology, node).whenComplete((reply, error) -> {
-            if (error == null) {
-                source.offerMaps(reply.maps());
-                if (!isForeign) {
-                    recordLocalReply(topology.locateNode(nodeId).regionIndex(), reply.hasTrustedReplica());
-                }
-            } else {
-                LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());
-            }
-            loop.schedule(() -> busyNodeIds.remove(nodeId), NODE_COOLDOWN_MILLIS, TimeUnit.MILLISECONDS);
-        });
+        return new Connector(contexts, secretVerifier.getFingerprint())
+                .exchangeMaps(loop, topology, node)
+                .whenComplete((reply, error) -> {
+                    if (error == null) {
+                        source.offerMaps(reply.maps());
+                        secretVerifier.recordAgreement(topology.locateNode(nodeId), reply.hasVerifiedSecret());
+                        if (!isForeign) {
+                            recordLocalReply(topology.locateNode(nodeId).regionIndex(), reply.hasTrustedReplica());
+                        }
+                    } else if (error.getCause() instanceof SettingsMismatchException mismatch) {
+                        secretVerifier.recordMismatch(topology.locateNode(nodeId), mismatch);
+                    } else {
+                        LOG.debug("The map exchange with node {} failed: {}", node.name(), error.toString());
+                    }
+                    loop.schedule(() -> busyNodeIds.remove(nodeId), NODE_COOLDOWN_MILLIS, TimeUnit.MILLISECONDS);
+                });
     }
 
     private void recordLocalReply(int senderRegionIndex, boolean hasTrustedReplica) {

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 public final class RevocationFilter {
     public static final String UNINITIALIZED_DETAIL =
-            "the node has reached too few peers since its start, so it may lack revocations";
+            "the node has reached too few peers since its start, so it may lack revocations or have a wrong cluster secret";
 
     private final BooleanSupplier initializationCheck;
     private final TopologySource source;

@@ -84,6 +84,6 @@ class MonitoringTest {
     }
 
     private static NodeMonitor createMonitor(CompletableFuture<ShardStatus> status) {
-        return new NodeMonitor(0, List.of(() -> status), _ -> true, Runnable::run);
+        return new NodeMonitor(0, List.of(() -> status), _ -> Optional.empty(), Runnable::run);
     }
 }

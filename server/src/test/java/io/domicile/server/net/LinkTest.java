@@ -236,7 +236,7 @@ class LinkTest implements Clock {
         dials.add(
                 isNetworkSilent
                         ? sender.loop.newPromise()
-                        : new Connector(cluster.createTls("eu-2-0").local())
+                        : new Connector(cluster.createTls("eu-2-0").local(), TestNode.SECRET_FINGERPRINT)
                                 .connectNode(
                                         sender.loop,
                                         topology,

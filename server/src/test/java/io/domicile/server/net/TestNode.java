@@ -2,6 +2,7 @@ package io.domicile.server.net;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
+import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
@@ -30,6 +31,8 @@ import java.util.concurrent.TimeUnit;
 /** The connections of one shard on loopback. It records frames, and answers a scan with {@code limit} KiB. */
 final class TestNode implements ShardInput, AutoCloseable {
     static final ByteString MALFORMED = ByteString.copyFromUtf8("malformed");
+    private static final byte[] SECRET = {1};
+    static final String SECRET_FINGERPRINT = Digester.computeFingerprint(SECRET);
     static final int MAX_CLIENT_COUNT = 8;
     static final int BUDGET_BYTES = 16 << 20;
 
@@ -55,7 +58,7 @@ final class TestNode implements ShardInput, AutoCloseable {
         this.tls = tls;
         // No test sends an order, so there is no audit log.
         connections = new ShardConnections(
-                new LinkContext(loop, 0, tls, refusingNodeIds::add),
+                new LinkContext(loop, 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add),
                 topology,
                 new RequestAuditor(null, () -> topology, () -> true, null),
                 new NodeMetrics(0),
@@ -65,12 +68,11 @@ final class TestNode implements ShardInput, AutoCloseable {
     /** Listens on a free port, and returns it. */
     int bindPort(boolean border) {
         Acceptor acceptor = border
-                ? new Acceptor(
-                        tls.border(), () -> topology, new byte[0], index -> loop, connections::acceptBorderConnection)
+                ? new Acceptor(tls.border(), () -> topology, SECRET, index -> loop, connections::acceptBorderConnection)
                 : new Acceptor(
                         tls.local(),
                         () -> topology,
-                        new byte[0],
+                        SECRET,
                         index -> loop,
                         connection -> connections.acceptLocalConnection(connection, limits));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

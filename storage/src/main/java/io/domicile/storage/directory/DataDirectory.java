@@ -56,7 +56,8 @@ public final class DataDirectory implements AutoCloseable {
     /** An empty store is valid for a new node, so only this file's absence shows that a store was deleted. */
     static final String STORE_MARKER_NAME = "present";
 
-    private static final String TEMPORARY_SUFFIX = ".tmp";
+    /** An interrupted {@link #replaceFile} leaves a file with this suffix. */
+    public static final String TEMPORARY_SUFFIX = ".tmp";
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
     private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
