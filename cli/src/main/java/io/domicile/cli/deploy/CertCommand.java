@@ -175,7 +175,7 @@ public final class CertCommand {
             @Parameters(index = "0", paramLabel = "REGION", description = "The certificate's region (L).")
                     String region,
             @Parameters(index = "1", paramLabel = "NAME", description = "The certificate's name (CN).") String name,
-            @Option(names = "--unlisted", description = "The certificate was not issued from this --dir.")
+            @Option(names = "--unlisted", description = "Revoke a name that no users.txt in --dir lists.")
                     boolean isUnlisted,
             @Mixin ConnectionOptions connection)
             throws IOException {
@@ -232,21 +232,18 @@ public final class CertCommand {
                         + nextStep);
     }
 
-    private void requireIssued(ConnectionOptions connection, String region, String name) throws IOException {
+    private static void requireIssued(ConnectionOptions connection, String region, String name) throws IOException {
         IssuedUsers users = connection
                 .findDirectory()
                 .map(root -> new IssuedUsers(ClusterDirectory.open(root)))
                 .filter(IssuedUsers::hasList)
-                .orElse(null);
-        if (users == null) {
-            console.printProgress(
-                    "warning: there is no list of issued certificates to check the name against; it must equal the certificate's CN");
-        } else {
-            requireArgument(
-                    users.containsUser(region, name),
-                    "%s lists no certificate for user %s of region %s; check the spelling, or add --unlisted"
-                            .formatted(users.getFile(), name, region));
-        }
+                .orElseThrow(() -> CommandException.createInvalidArgument(
+                        "no --dir with a users.txt confirms user %s of region %s; check that they equal the certificate's CN and L, and add --unlisted"
+                                .formatted(name, region)));
+        requireArgument(
+                users.containsUser(region, name),
+                "%s lists no certificate for user %s of region %s; check the spelling, or add --unlisted"
+                        .formatted(users.getFile(), name, region));
     }
 
     private static void requireValidName(String name) {
