@@ -185,7 +185,8 @@ public final class ClusterProvisioner {
                 null,
                 null,
                 null,
-                null,
+                // A restore of the data directory must not remove the evidence of later erasures.
+                Path.of("audit"),
                 null);
         config.write(directory.getConfigFile(node));
         config = NodeConfig.read(directory.getConfigFile(node));

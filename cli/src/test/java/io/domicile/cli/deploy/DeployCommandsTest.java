@@ -60,6 +60,8 @@ class DeployCommandsTest {
         NodeConfig config = NodeConfig.read(movedDirectory.resolve("node.json"));
         assertThat(CommandFiles.readJson(config.topologyFile(), Topology.class).findNode("brn-0"))
                 .contains(new Topology.Node(2, "brn-0", "brn.example", 9000, 9002, 9001));
+        assertThat(config.dataDirectory()).isEqualTo(movedDirectory.resolve("data"));
+        assertThat(config.auditDirectory()).isEqualTo(movedDirectory.resolve("audit"));
         Credential credential = Credential.read(config.certFile(), config.keyFile());
         credential
                 .certificate()

@@ -61,7 +61,7 @@ class AdminFailoverIT {
 
     @Test
     void revokesUserWhileTheFirstNodeCannotWriteItsAuditLog() throws IOException {
-        Path auditDirectory = getConfigFile("eu-1-0").resolveSibling("data/audit");
+        Path auditDirectory = getConfigFile("eu-1-0").resolveSibling("audit");
         Files.move(auditDirectory, directory.resolve("moved-audit"));
         Files.createFile(auditDirectory);
 

@@ -56,6 +56,7 @@ class HostIT {
                     node,
                     config -> config.put(
                                     "data_directory", directory.resolve(node).toString())
+                            .put("audit_directory", directory.resolve("audit").toString())
                             .put("health_port", basePort + 9 + NODES.indexOf(node)));
             processes.add(new ProcessBuilder(createServerCommand(node))
                     .redirectErrorStream(true)
@@ -86,8 +87,7 @@ class HostIT {
         editConfig(
                 "iad-db02",
                 config -> config.put(
-                                "data_directory", directory.resolve("iad-db02").toString())
-                        .put("audit_directory", "audit"));
+                        "data_directory", directory.resolve("iad-db02").toString()));
 
         assertThat(CommandResult.runCommand(createServerCommand("iad-db02")).stderr())
                 .hasLineCount(1)
@@ -100,6 +100,21 @@ class HostIT {
         assertThat(runCommand("cert", "revoke", "us-0", "alicee").stderr())
                 .contains("lists no certificate for user alicee");
         assertThat(runCommand("cert", "list-revoked").requireSuccess().stdout()).doesNotContain("alicee");
+    }
+
+    @Test
+    void revocationWithoutListOfUsersNeedsUnlisted() throws IOException {
+        Path movedList = Files.move(root.resolve("users.txt"), directory.resolve("users.txt"));
+        CommandResult mistyped = runCommand("cert", "revoke", "us-0", "bobb");
+        CommandResult unlisted = runCommand("cert", "revoke", "us-0", "carol", "--unlisted");
+        Files.move(movedList, root.resolve("users.txt"));
+
+        assertThat(mistyped.exitCode()).isNotZero();
+        assertThat(mistyped.stderr()).contains("users.txt", "--unlisted");
+        unlisted.requireSuccess();
+        assertThat(runCommand("cert", "list-revoked").requireSuccess().stdout())
+                .contains("carol")
+                .doesNotContain("bobb");
     }
 
     @Test

@@ -62,7 +62,7 @@ class RepairIT {
 
         assertThat(new Curl(CLUSTER, "eu-1", "app").getRecord("eu:survivor", "key"))
                 .isEqualTo("kept");
-        try (Stream<Path> files = Files.list(Path.of(CLUSTER.getNodeField("eu-3", "data_directory"), "audit"))) {
+        try (Stream<Path> files = Files.list(getAuditDirectory("eu-3"))) {
             assertThat(files).anySatisfy(file -> assertThat(file).content().contains("\"action\":\"force_rebuild\""));
         }
     }
@@ -89,7 +89,7 @@ class RepairIT {
         CLUSTER.runCommand("cert", "revoke", "us-3", "abroad").requireSuccess();
         List<String> auditLines = new ArrayList<>();
         for (String region : List.of("us-1", "us-2")) {
-            try (Stream<Path> logs = Files.list(getDataDirectory(region).resolve("audit"))) {
+            try (Stream<Path> logs = Files.list(getAuditDirectory(region))) {
                 for (Path log : logs.toList()) {
                     auditLines.addAll(Files.readAllLines(log));
                 }
@@ -156,9 +156,7 @@ class RepairIT {
         regions.forEach(region -> CLUSTER.runLocal("kill", region));
         for (String region : regions) {
             // Earlier tests of the shared cluster have erased customers too.
-            DataFiles.replaceDirectory(
-                    Files.createDirectories(backup.resolve("empty")),
-                    getDataDirectory(region).resolve("audit"));
+            DataFiles.replaceDirectory(Files.createDirectories(backup.resolve("empty")), getAuditDirectory(region));
             DataFiles.replaceDirectory(getDataDirectory(region), Files.createDirectory(backup.resolve(region)));
         }
         CLUSTER.startAllNodes();
@@ -168,8 +166,7 @@ class RepairIT {
         eraseCustomer("br:audited");
         Path auditLogs = Files.createDirectory(backup.resolve("audit"));
         for (String region : regions) {
-            DataFiles.replaceDirectory(
-                    getDataDirectory(region).resolve("audit"), Files.createDirectory(auditLogs.resolve(region)));
+            DataFiles.replaceDirectory(getAuditDirectory(region), Files.createDirectory(auditLogs.resolve(region)));
         }
         eraseCustomer("br:witnessed");
         Path receipt = Files.writeString(backup.resolve("receipt.json"), eraseCustomer("br:receipt"));
@@ -296,6 +293,10 @@ class RepairIT {
                                                 >= MapRanges.getFirstVersion(procedure.getIncarnation()));
             });
         }
+    }
+
+    private static Path getAuditDirectory(String region) {
+        return getDataDirectory(region).resolveSibling("audit");
     }
 
     private static Path getDataDirectory(String region) {
