@@ -125,6 +125,7 @@ class AccessTest extends ClusterFixture {
     @Test
     void anExpiredCertificateWorksOnNoOpenConnectionAndNoResumedSession() throws IOException, InterruptedException {
         nodes.formatDirectory(NODE, NODE);
+        nodes.markSecretVerified(NODE);
         nodes.startNode(NODE);
         int httpPort = nodes.getAddress(NODE).httpPort();
         int clientPort = nodes.getAddress(NODE).port();

@@ -92,7 +92,7 @@ class ClusterSettingsTest extends ClusterFixture {
     }
 
     @Test
-    void emptyDiskStopsWithOtherOrderOfJurisdictionsOrRegions() throws IOException, InterruptedException {
+    void emptyDiskRefusesClientsWithOtherOrderOfJurisdictionsOrRegions() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
         Topology.Jurisdiction reordered =
                 new Topology.Jurisdiction("eu", listMaps().getFirst().regions().reversed());
@@ -105,7 +105,8 @@ class ClusterSettingsTest extends ClusterFixture {
                     cluster.getFile("before-" + maps.getFirst().name()));
             nodes.writeTopologyFile(NODE, createTopology(maps));
 
-            assertThatThrownBy(nodes.startNode(NODE)::awaitTermination).hasMessageContaining("topology_file");
+            nodes.startNode(NODE);
+            assertRefusesClients("topology_file");
         }
     }
 

@@ -47,6 +47,7 @@ class MembershipTest extends ClusterFixture {
         // One region of three has no quorum.
         for (String node : new String[] {"eu-1-0", "us-1-0"}) {
             nodes.formatDirectory(node, node);
+            nodes.markSecretVerified(node);
             nodes.startNode(node);
         }
         Topology grown = nodes.getTopology().withJurisdiction(TestCluster.putNode(nodes.getTopology(), newNode));
@@ -68,6 +69,7 @@ class MembershipTest extends ClusterFixture {
         RunningCluster.parseBody(503, nodes.sendRequest("eu-app@" + NEW_NODE, "GET", "/readyz", ""));
 
         nodes.formatDirectory("eu-2-0", "eu-2-0");
+        nodes.markSecretVerified("eu-2-0");
         nodes.startNode("eu-2-0");
         nodes.stopNode(NEW_NODE);
         nodes.startNode(NEW_NODE);

@@ -73,6 +73,7 @@ class NodeCertificatesTest extends ClusterFixture {
     @Test
     void aRunningNodePresentsARenewedCertificateAndTrustsAnAddedAuthority() throws IOException, InterruptedException {
         nodes.formatDirectory("eu-1-0", "eu-1-0");
+        nodes.markSecretVerified("eu-1-0");
         nodes.startNode("eu-1-0");
         CertificateAuthority successor = CertificateAuthority.create("test", "eu");
         successor.write(cluster.getFile("next-ca.pem"), cluster.getFile("next-ca.key"));

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.CertificateAuthority;
+import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -62,6 +63,10 @@ class RevocationTest extends ClusterFixture {
         waitForRefusal("eu-app@eu-1-0");
         List.of(NODE, "eu-1-0", "eu-2-0").forEach(nodes::stopNode);
         Files.move(cluster.getFile("eu-1-0"), cluster.getFile("lost"));
+        // An unverified secret would be a second reason for the refusals.
+        DataDirectory.formatReplacement(
+                cluster.getFile("eu-1-0"), new DataDirectory.Stamp("test", "eu", "eu-1-0", 1), List.of());
+        nodes.markSecretVerified("eu-1-0");
         nodes.startNode("eu-1-0");
 
         assertThat(parseBody(503, nodes.sendRequest("eu-app@eu-1-0", "PUT", "/v1/customers/eu:1/records/k", "v"))

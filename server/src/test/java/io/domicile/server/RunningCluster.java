@@ -150,6 +150,11 @@ final class RunningCluster {
                 new DataDirectory.Stamp("test", node.substring(0, 2), stampedNode, topology.shardCount()));
     }
 
+    /** Lets a node with a formatted directory accept clients before it has reached a peer. */
+    void markSecretVerified(String node) throws IOException {
+        new SettingsFile(new NodeSetup(createConfig(node))).writeIfMissing();
+    }
+
     DomicileServer startNode(String node) throws IOException {
         AddressOverride address = addresses.get(node);
         for (int port : List.of(address.port(), address.borderPort(), address.httpPort())) {

@@ -157,7 +157,9 @@ public final class Acceptor {
                 : SettingsComparison.findDifference(hello, topology, secretFingerprint);
         if (difference.isPresent()) {
             throw new SettingsMismatchException(
-                    peer.name() + " has other settings: " + difference.get(), hasVerifiedSecret.getAsBoolean());
+                    peer.name() + " has other settings: " + difference.get(),
+                    hasVerifiedSecret.getAsBoolean()
+                            && !hello.getSecretFingerprint().equals(secretFingerprint));
         }
         require(
                 hello.getShardIndex() >= 0 && hello.getShardIndex() < topology.shardCount(),
@@ -274,7 +276,7 @@ public final class Acceptor {
                 LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
                 Welcome.Builder refusal = startWelcome(hello).setRefusal(String.valueOf(e.getMessage()));
                 if (e instanceof SettingsMismatchException mismatch) {
-                    refusal.setHasOtherSettings(true).setHasVerifiedSecret(mismatch.isAcceptorVerified());
+                    refusal.setHasOtherSettings(true).setRefutesSecret(mismatch.refutesSecret());
                 }
                 sendLastFrame(channel, refusal.build());
                 return;

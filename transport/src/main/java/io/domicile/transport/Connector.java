@@ -305,7 +305,7 @@ public final class Connector {
             if (!welcome.getRefusal().isEmpty()) {
                 String message = "node " + peer.name() + " refused the connection: " + welcome.getRefusal();
                 throw welcome.getHasOtherSettings()
-                        ? new SettingsMismatchException(message, welcome.getHasVerifiedSecret())
+                        ? new SettingsMismatchException(message, welcome.getRefutesSecret())
                         : new HandshakeException(message);
             }
             if (welcome.getFormatVersion() != hello.getFormatVersion()) {

@@ -4,15 +4,15 @@ package io.domicile.transport;
 public final class SettingsMismatchException extends HandshakeException {
     private static final long serialVersionUID = 1;
 
-    private final boolean isAcceptorVerified;
+    private final boolean refutesSecret;
 
-    SettingsMismatchException(String message, boolean isAcceptorVerified) {
+    SettingsMismatchException(String message, boolean refutesSecret) {
         super(message);
-        this.isAcceptorVerified = isAcceptorVerified;
+        this.refutesSecret = refutesSecret;
     }
 
-    /** Returns whether the refusing node has verified its own secret. */
-    public boolean isAcceptorVerified() {
-        return isAcceptorVerified;
+    /** Returns whether the refusing node has verified its own secret, and the initiator's is another. */
+    public boolean refutesSecret() {
+        return refutesSecret;
     }
 }

@@ -39,7 +39,7 @@ public final class SecretVerifier {
     /**
      * Creates the verifier of the node at {@code location}.
      *
-     * @param refutationListener receives the reason if a verified node of this jurisdiction refuses this unverified one
+     * @param refutationListener receives the reason if a verified node of this jurisdiction refuses this one's unverified secret
      */
     public SecretVerifier(
             Topology topology, Topology.Location location, String fingerprint, Consumer<String> refutationListener) {
@@ -92,10 +92,10 @@ public final class SecretVerifier {
         lastMismatch = "; " + mismatch.getMessage();
         // A foreign node must not be able to stop this one.
         if (!isVerified()
-                && mismatch.isAcceptorVerified()
+                && mismatch.refutesSecret()
                 && peer.jurisdiction().name().equals(jurisdiction)) {
             refutationListener.accept(
-                    "this node's files are not the cluster's; correct them and start again" + lastMismatch);
+                    "cluster_secret_file is not this cluster's secret; correct it and start again" + lastMismatch);
         }
     }
 
