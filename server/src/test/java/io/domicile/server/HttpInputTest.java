@@ -251,23 +251,23 @@ class HttpInputTest extends ClusterFixture {
 
     @Test
     void honorsHeadAndTheConditionsOfARead() throws IOException, InterruptedException {
-        parseBody(200, sendDeposit());
+        String entityTag = "\"" + parseBody(200, sendDeposit()).required("version") + "\"";
 
         HttpResponse<String> head = nodes.sendRequest("eu-app", "HEAD", BALANCE, "");
         assertThat(head.statusCode()).isEqualTo(200);
         assertThat(head.headers().map())
-                .containsEntry("etag", List.of("\"1\""))
+                .containsEntry("etag", List.of(entityTag))
                 .containsEntry("content-length", List.of("1"));
         assertThat(nodes.sendRequest("eu-app", "HEAD", BALANCE + "-missing", "").statusCode())
                 .isEqualTo(404);
-        assertThat(sendRead("If-Match", "\"7\", \"1\"").body()).isEqualTo("1");
+        assertThat(sendRead("If-Match", "\"7\", " + entityTag).body()).isEqualTo("1");
         assertThat(sendRead("If-Match", "*").body()).isEqualTo("1");
         assertThat(sendRead("If-None-Match", "\"7\"").body()).isEqualTo("1");
         parseBody(412, sendRead("If-Match", "\"7\""));
-        for (String tags : List.of("\"1\"", "\"7\", W/\"1\"", "*")) {
+        for (String tags : List.of(entityTag, "\"7\", W/" + entityTag, "*")) {
             HttpResponse<String> response = sendRead("If-None-Match", tags);
             assertThat(response.statusCode()).isEqualTo(304);
-            assertThat(response.headers().firstValue("ETag")).contains("\"1\"");
+            assertThat(response.headers().firstValue("ETag")).contains(entityTag);
         }
     }
 

@@ -46,7 +46,9 @@ final class LoggedWrites {
         if (change.getSequenceOffset() > 0) {
             long offset = SequenceOffsets.computeVersionOffset(change.getSequenceOffset());
             long offsetVersion = hasOwnVersion || isRestore ? version - 1 : version;
-            if (committedWritesByVersion.containsKey(offsetVersion - offset)) {
+            // The change of a frozen customer keeps its committed version.
+            if (!committedWritesByVersion.containsKey(offsetVersion)
+                    && committedWritesByVersion.containsKey(offsetVersion - offset)) {
                 versionsBeforeOffset.put(offsetVersion, offsetVersion - offset);
             }
         }
