@@ -303,6 +303,41 @@ paths:
         "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/release:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    post:
+      operationId: release_customer
+      summary: End a quarantine, and serve the customer's records as they are
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Placement"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/duplicate:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    delete:
+      operationId: erase_duplicate
+      summary: Erase the records that this jurisdiction has quarantined as duplicate_id; the customer stays at its home
+      x-role: admin
+      responses:
+        "204": {description: The duplicate is erased.}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
   /v1/status:
     get:
       operationId: get_status

@@ -120,6 +120,14 @@ public final class BlockingClient {
         return awaitResult(() -> client.restoreCustomer(customerId, puts, options));
     }
 
+    public Placement releaseCustomer(String customerId) {
+        return awaitResult(() -> client.releaseCustomer(customerId));
+    }
+
+    public void eraseDuplicate(String customerId) {
+        awaitResult(() -> client.eraseDuplicate(customerId));
+    }
+
     public Move getMove(String moveId) {
         return awaitResult(() -> client.getMove(moveId));
     }

@@ -317,6 +317,28 @@ public final class DomicileClient implements AutoCloseable {
         return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts, options), decoder::decodePlacement);
     }
 
+    /**
+     * Ends the quarantine of a customer, who is then served with the records that this jurisdiction has. It fails with {@code
+     * condition_failed} if there is no quarantine, or its reason needs a restore. It also takes a digest. Needs role admin.
+     */
+    public CompletableFuture<Placement> releaseCustomer(String customerId) {
+        return sendQuarantineCommand(customerId, Request.newBuilder().setReleaseCustomer(Empty.getDefaultInstance()));
+    }
+
+    /**
+     * Erases the records that this jurisdiction has quarantined as {@code duplicate_id}, or fails with {@code condition_failed}.
+     * The customer stays at its home abroad. It also takes a digest. Needs role admin.
+     */
+    public CompletableFuture<Void> eraseDuplicate(String customerId) {
+        return sendQuarantineCommand(customerId, Request.newBuilder().setEraseDuplicate(Empty.getDefaultInstance()))
+                .thenAccept(placement -> {});
+    }
+
+    private CompletableFuture<Placement> sendQuarantineCommand(String customerId, Request.Builder command) {
+        return sender.sendRequest(
+                () -> encoder.encodeCommand(customerId, command, RequestOptions.DEFAULT), decoder::decodePlacement);
+    }
+
     /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
     public CompletableFuture<Move> getMove(String moveId) {
         return getMove(moveId, RequestOptions.DEFAULT);

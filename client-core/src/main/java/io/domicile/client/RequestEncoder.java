@@ -124,6 +124,8 @@ final class RequestEncoder {
         }
         Request fields = command.build();
         boolean acceptsDigest = fields.hasLocate()
+                || fields.hasReleaseCustomer()
+                || fields.hasEraseDuplicate()
                 || (fields.hasStartMove()
                         && fields.getStartMove().getDestinationJurisdiction().isEmpty());
         // A digest names no issuer. As the issuer, this jurisdiction answers customer_not_found if it has no record.

@@ -6,6 +6,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
+import io.domicile.core.partition.QuarantineIndex;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.raft.RaftGroup;
@@ -13,7 +14,10 @@ import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -21,6 +25,7 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -107,6 +112,10 @@ final class OperatorCommands {
     }
 
     ShardStatus getStatus() {
+        List<QuarantinedCustomer> quarantined =
+                QuarantineIndex.listCustomers(customers, Digest.MIN, Digest.MAX, Integer.MAX_VALUE).stream()
+                        .filter(this::leadsOwningGroup)
+                        .toList();
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(localShard.getDiskId())
                 .setStoredBytes(store.getStoredBytes())
@@ -114,7 +123,11 @@ final class OperatorCommands {
                 .setDiskFull(health.isDiskFull())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
-                .setUnrepairableCustomerCount(customers.countUnrepairableCustomers())
+                .setUnrepairableCustomerCount(
+                        customers.listUnrepairableCustomers().size())
+                .setQuarantinedCustomerCount(quarantined.size())
+                .addAllQuarantinedCustomers(
+                        quarantined.stream().limit(Limits.MAX_LISTED_MOVES).toList())
                 .addAllHolders(holders.listHolders())
                 .setMovingCustomerCount(driver.countMovingCustomers())
                 .putAllCounters(counters.getCounts())
@@ -126,6 +139,12 @@ final class OperatorCommands {
             status.addReplicas(describeReplica(partition));
         }
         return status.build();
+    }
+
+    private boolean leadsOwningGroup(QuarantinedCustomer customer) {
+        Partition partition = partitions.find(Quarantine.getDigest(customer));
+        return partition != null
+                && partition.getGroups().get(customer.getHome()).getLeader() != null;
     }
 
     private GroupStatus.Builder describe(Partition partition, RaftGroup group) {

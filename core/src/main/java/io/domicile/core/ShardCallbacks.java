@@ -8,6 +8,7 @@ import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.RejectionReason;
@@ -112,6 +113,9 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
         } else if (Customers.isResident(previous)
                 && home != previous.getPlacement().getHome()) {
             components.placementFeed.addRehome(digest, home);
+        } else if (Quarantine.isDuplicate(previous.getPlacement())
+                && header.getGeneration() > previous.getGeneration()) {
+            requestPurge();
         }
     }
 

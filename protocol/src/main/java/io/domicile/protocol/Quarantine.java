@@ -3,8 +3,10 @@ package io.domicile.protocol;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementOrBuilder;
 import io.domicile.protocol.wire.QuarantineReason;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -23,6 +25,42 @@ public final class Quarantine {
         return isQuarantined(placement)
                 ? Collections.max(getReasons(placement))
                 : QuarantineReason.QUARANTINE_REASON_NONE;
+    }
+
+    /** Returns whether the jurisdiction keeps records although another one is the home. */
+    public static boolean isDuplicate(PlacementOrBuilder placement) {
+        return placement.getQuarantineReasonsList().contains(QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
+    }
+
+    public static QuarantinedCustomer describeCustomer(Digest digest, Placement placement) {
+        Set<QuarantineReason> reasons = getReasons(placement);
+        int undoneAttempt =
+                reasons.contains(QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE) ? placement.getUndoneAttempt() : 0;
+        return QuarantinedCustomer.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .addAllReasons(reasons)
+                .setHome(placement.getHome())
+                .setAttempt(placement.getLost() ? placement.getArrivalAttempt() : undoneAttempt)
+                .build();
+    }
+
+    public static Digest getDigest(QuarantinedCustomer customer) {
+        return new Digest(customer.getDigestHigh(), customer.getDigestLow());
+    }
+
+    /** Names each of {@code customers} that has {@code reason} by the id of its move, or else by its digest. */
+    public static List<String> listNames(List<QuarantinedCustomer> customers, QuarantineReason reason) {
+        boolean namesMove = reason == QuarantineReason.QUARANTINE_REASON_LOST
+                || reason == QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE;
+        return customers.stream()
+                .filter(customer -> customer.getReasonsList().contains(reason))
+                .map(customer -> namesMove && customer.getAttempt() > 0
+                        ? new MoveId(getDigest(customer), customer.getAttempt()).toString()
+                        : getDigest(customer).toString())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns the name that users see, such as {@code undone_move}. */
@@ -47,7 +85,8 @@ public final class Quarantine {
         return placement.clearQuarantineReasons().clearHasGap().clearLost().clearIntactSequence();
     }
 
-    private static Set<QuarantineReason> getReasons(PlacementOrBuilder placement) {
+    /** Returns a new set of all reasons, in ascending order. */
+    public static Set<QuarantineReason> getReasons(PlacementOrBuilder placement) {
         Set<QuarantineReason> reasons = EnumSet.noneOf(QuarantineReason.class);
         reasons.addAll(placement.getQuarantineReasonsList());
         if (placement.getHasGap()) {

@@ -34,7 +34,7 @@ public final class Requests {
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
             case TRANSACTION -> hasMutation(request.getTransaction());
-            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS -> true;
+            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS, RELEASE_CUSTOMER -> true;
             default -> false;
         };
     }
@@ -47,6 +47,7 @@ public final class Requests {
     /** An erasure, the status of one, a restore, and the location of a customer need no records. */
     public static boolean needsIntactRecords(Request request) {
         return !isErase(request)
+                && !request.hasEraseDuplicate()
                 && !request.hasRestoreRecords()
                 && !request.hasGetMove()
                 && !request.hasLocate()
@@ -56,7 +57,7 @@ public final class Requests {
     /** Returns whether the request may be sent only after a confirmation of residence. */
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()
-                || request.hasScan()
+                || (request.hasScan() && !request.getScan().getReadsDuplicate())
                 || request.hasRestoreRecords()
                 || (!request.getIdempotencyKey().isEmpty() && !request.hasCreateCustomer());
     }

@@ -62,6 +62,8 @@ class AccessTest extends ClusterFixture {
                 "POST C/moves",
                 "GET C/moves/1",
                 "POST C/moves/1/abort",
+                "POST C/release",
+                "DELETE C/duplicate",
                 "GET /console/")) {
             String[] parts = request.replace(" C", " " + CUSTOMER).split(" ");
             assertThat(parseBody(403, nodes.sendRequest("eu-monitor", parts[0], parts[1], ""))

@@ -10,9 +10,11 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -244,6 +246,9 @@ public interface RecordStore extends AutoCloseable {
 
     /** Lists the customers whose header has {@code has_unfinished_moves}, in digest order. */
     List<Digest> listCustomersWithUnfinishedMoves();
+
+    /** Returns the customers whose header has a quarantine mark, without I/O. The map is valid until the next change. */
+    NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers();
 
     /** Makes every earlier change durable. The caller has at most one checkpoint in progress. */
     void checkpoint(Runnable onDurable);

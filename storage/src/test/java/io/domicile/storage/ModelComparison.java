@@ -8,6 +8,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -257,6 +258,7 @@ final class ModelComparison {
         int limit = 1 + random.nextInt(DIGESTS.size());
         assertThat(store.listCustomers(first, last, limit)).isEqualTo(model.listCustomers(first, last, limit));
         assertThat(store.getCustomerCount()).isEqualTo(model.getCustomerCount());
+        assertThat(store.getQuarantinedCustomers()).isEqualTo(model.getQuarantinedCustomers());
         assertThat(store.listCustomersWithUnfinishedMoves()).isEqualTo(model.listCustomersWithUnfinishedMoves());
     }
 
@@ -302,6 +304,7 @@ final class ModelComparison {
                 .setWatermarkMillis(step)
                 .setGeneration(generation)
                 .setHasUnfinishedMoves(random.nextInt(4) == 0)
+                .setPlacement(Placement.newBuilder().setHasGap(step % 5 == 0))
                 .build();
     }
 

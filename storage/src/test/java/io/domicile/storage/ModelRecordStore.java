@@ -2,6 +2,7 @@ package io.domicile.storage;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
@@ -10,6 +11,7 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -287,6 +289,17 @@ public final class ModelRecordStore implements RecordStore {
                 .map(entry ->
                         new IndexEntry(entry.getKey(), entry.getValue().header.getSequence()))
                 .toList();
+    }
+
+    @Override
+    public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
+        NavigableMap<Digest, QuarantinedCustomer> quarantined = new TreeMap<>();
+        customers.forEach((digest, customer) -> {
+            if (Quarantine.isQuarantined(customer.header.getPlacement())) {
+                quarantined.put(digest, Quarantine.describeCustomer(digest, customer.header.getPlacement()));
+            }
+        });
+        return quarantined;
     }
 
     @Override

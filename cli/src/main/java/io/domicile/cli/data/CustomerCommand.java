@@ -1,6 +1,7 @@
 package io.domicile.cli.data;
 
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.ConfirmationOption;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.operator.MoveCommand;
@@ -17,6 +18,7 @@ import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code customer} commands. */
-@Command(name = "customer", description = "Create, locate, re-home, move, erase and restore customers.")
+@Command(name = "customer", description = "Create, locate, re-home, move, erase, restore and release customers.")
 public final class CustomerCommand {
     private final Console console;
 
@@ -146,6 +148,39 @@ public final class CustomerCommand {
                                     result.hasLostKeys()
                                             ? "some idempotency keys may be lost"
                                             : "all idempotency keys are kept"));
+        }
+    }
+
+    @Command(
+            name = "release",
+            description = "End a customer's quarantine, and serve its records as they are. It also takes a digest.")
+    void releaseCustomer(@Mixin CustomerOptions customer, @Mixin ConfirmationOption confirmation) {
+        confirmation.requireConfirmation(
+                "a release serves the quarantined records, although the customer may have been erased or may have left their jurisdiction");
+        try (Router router = customer.connection.connect(Role.ADMIN)) {
+            printPlacement(router.routeIdOrDigest(customer.id, client -> client.releaseCustomer(customer.id)));
+        }
+    }
+
+    @Command(
+            name = "erase-duplicate",
+            description =
+                    "Erase the records that are quarantined as duplicate_id. The customer stays at its home. It also takes a digest.")
+    void eraseDuplicate(
+            @Mixin CustomerOptions customer,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "JURISDICTION",
+                            description = "The jurisdiction that has the duplicate.")
+                    String jurisdiction,
+            @Mixin ConfirmationOption confirmation) {
+        confirmation.requireConfirmation("the duplicate may be the last copy of another customer's records");
+        try (Router router = customer.connection.connect(Role.ADMIN)) {
+            CommandException.requireArgument(
+                    router.getTopology().findJurisdiction(jurisdiction).isPresent(),
+                    "there is no jurisdiction " + jurisdiction);
+            router.getClient(jurisdiction).asBlocking().eraseDuplicate(customer.id);
+            console.printResult(Map.of("jurisdiction", jurisdiction), () -> "erased the duplicate in " + jurisdiction);
         }
     }
 

@@ -128,6 +128,13 @@ public final class RegionCommand {
             if (reported.incarnation() > 0) {
                 saveMap(router, connection, reported.jurisdiction());
             }
+            int quarantinedCount = reported.quarantine().quarantinedCustomerCount();
+            if (quarantinedCount > 0) {
+                throw new CommandException(
+                        "customers_quarantined",
+                        "jurisdiction %s serves, and has %d quarantined customers; see 'customer list --quarantined'"
+                                .formatted(reported.jurisdiction(), quarantinedCount));
+            }
         }
     }
 
@@ -171,16 +178,18 @@ public final class RegionCommand {
                 result.rebuiltNodes(),
                 "reerased_customers",
                 result.reerasedCustomers(),
+                "quarantined_customer_count",
+                result.quarantine().quarantinedCustomerCount(),
                 "lost_customers",
-                result.lostCustomers(),
+                result.quarantine().lostCustomers(),
                 "undone_moves",
-                result.undoneMoves(),
+                result.quarantine().undoneMoves(),
                 "uncertain_erasures",
                 result.uncertainErasures(),
                 "unrepeated_erasures",
                 result.unrepeatedErasures(),
                 "customers_with_gaps",
-                result.customersWithGaps(),
+                result.quarantine().customersWithGaps(),
                 "rolled_back_customers",
                 result.rolledBackCustomers()));
         if (result.newestWriteAt() != null) {

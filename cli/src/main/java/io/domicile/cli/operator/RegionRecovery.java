@@ -2,6 +2,7 @@ package io.domicile.cli.operator;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -52,11 +53,8 @@ final class RegionRecovery {
      * @param incarnation 0 in the same case, and in a preview
      * @param repeatedErasures the erasures in the given files that hold
      * @param reerasedCustomers the customers who were erased again, by those files or by a witness
-     * @param lostCustomers each by its digest, or by the id of the move that brought it
-     * @param undoneMoves the ids of the moves that their destination has lost, and whose customers live here again
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
-     * @param customersWithGaps the digests of customers who have lost earlier writes and kept later ones
      * @param rolledBackCustomers the digests of customers who are served from their newest intact copy
      * @param disksToRetire the disks for whose retirement moves and erasures wait
      */
@@ -69,11 +67,9 @@ final class RegionRecovery {
             int incarnation,
             int repeatedErasures,
             int reerasedCustomers,
-            List<String> lostCustomers,
-            List<String> undoneMoves,
+            @JsonUnwrapped QuarantineSummary quarantine,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
-            List<String> customersWithGaps,
             List<String> rolledBackCustomers,
             List<DiskState> disksToRetire) {
         String formatText() {
@@ -86,6 +82,7 @@ final class RegionRecovery {
             } else {
                 addOutcome(lines);
             }
+            lines.addAll(quarantine.formatLines());
             if (!disksToRetire.isEmpty()) {
                 lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
                         + " stands for every disk of its node except the present one: the original of a copy, or a disk"
@@ -105,19 +102,12 @@ final class RegionRecovery {
                             + " erased again. Every erasure that another jurisdiction witnessed holds, and so do %d erasures"
                             + " in the given receipts and audit logs.")
                     .formatted(reerasedCustomers, repeatedErasures));
-            undoneMoves.forEach(moveId -> lines.add("Undone: move " + moveId
-                    + " was lost at its destination too, and its customer lives here again. Move it again."));
             uncertainErasures.forEach(digest ->
                     lines.add("The erasure of customer " + digest + " has an unknown outcome, and was not repeated."));
             unrepeatedErasures.forEach(
                     digest -> lines.add(
                             "Not erased: customer " + digest
                                     + " is in the restored data of another jurisdiction. Erase it again, unless its id was created again."));
-            lostCustomers.forEach(customer ->
-                    lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
-            customersWithGaps.forEach(digest -> lines.add("Gap: customer " + digest
-                    + " has lost earlier writes and kept later ones, and is refused. Run 'export --include-gaps',"
-                    + " correct its records, and run 'customer restore'."));
             rolledBackCustomers.forEach(digest -> lines.add("Rolled back: customer " + digest
                     + " is served from its newest intact copy, which lacks its latest changes."));
         }
@@ -159,11 +149,9 @@ final class RegionRecovery {
                 run.getIncarnation(),
                 0,
                 run.getReerasedCustomerCount(),
-                run.listLostCustomers(),
-                run.listUndoneMoves(),
+                QuarantineSummary.summarizeReports(answers),
                 listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
-                run.listCustomersWithGaps(),
                 run.listRolledBackCustomers(),
                 DiskState.listDisksToRetire(router.getTopology(), answers));
     }
@@ -183,9 +171,7 @@ final class RegionRecovery {
                     0,
                     0,
                     0,
-                    List.of(),
-                    List.of(),
-                    List.of(),
+                    QuarantineSummary.summarizeReports(current.reports()),
                     List.of(),
                     List.of(),
                     List.of(),
@@ -226,9 +212,7 @@ final class RegionRecovery {
                     0,
                     0,
                     0,
-                    List.of(),
-                    List.of(),
-                    List.of(),
+                    QuarantineSummary.summarizeReports(List.of()),
                     List.of(),
                     List.of(),
                     List.of(),
@@ -246,7 +230,7 @@ final class RegionRecovery {
         procedure.addMovesAbroad(movesAbroad);
         procedure.addForeignErasures(erasedAbroad);
         procedure.addRevokedUsers(evidence.listRevokedUsers());
-        runProcedure(procedure, current.reports());
+        List<ShardReport> finalReports = runProcedure(procedure, current.reports());
         return new Result(
                 jurisdiction,
                 false,
@@ -260,13 +244,11 @@ final class RegionRecovery {
                                 .filter(erased::contains)
                                 .count(),
                 procedure.getReerasedCustomerCount(),
-                procedure.listLostCustomers(),
-                procedure.listUndoneMoves(),
+                QuarantineSummary.summarizeReports(finalReports),
                 listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
-                procedure.listCustomersWithGaps(),
                 procedure.listRolledBackCustomers(),
-                DiskState.listDisksToRetire(router.getTopology(), fetchReports(router.getClient(jurisdiction))));
+                DiskState.listDisksToRetire(router.getTopology(), finalReports));
     }
 
     private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
@@ -284,7 +266,8 @@ final class RegionRecovery {
         });
     }
 
-    private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
+    /** Returns the reports in which every group serves. */
+    private List<ShardReport> runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
         DomicileClient client = router.getClient(jurisdiction);
         ProgressThrottle progress = new ProgressThrottle(console::printProgress);
         List<ShardReport> answers = firstReports;
@@ -301,7 +284,7 @@ final class RegionRecovery {
                     .allMatch(report -> report.status().getRecovery().getMapVersion()
                             >= MapRanges.getFirstVersion(procedure.getIncarnation()));
             if (order == null && isServing(health) && isMapPublished) {
-                return;
+                return answers;
             }
             Set<String> awaited = procedure.listAwaitedJurisdictions(reports);
             progress.reportProgress(() -> awaited.isEmpty()
@@ -382,11 +365,9 @@ final class RegionRecovery {
                         + " cluster.json or --audit-logs has it. Moves are reconciled"
                         + " with the other jurisdictions, so the command waits until each of them answers. A customer"
                         + " who arrived in that time is reported as lost."
-                        + " A move that its destination has lost too is undone, and is reported if --receipts has it."
-                        + " The records of a customer whom another jurisdiction serves are erased here, even if an earlier"
-                        + " recovery had lost that customer and its id was created again."
-                        + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from"
-                        + " --receipts and --audit-logs, even if an earlier recovery had lost one and its id was created again."
+                        + " Restored records that may be neither served nor erased on proof are quarantined, such as those of a move that"
+                        + " its destination has lost too, if another jurisdiction or --receipts has that move."
+                        + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from --receipts and --audit-logs."
                         + " Any other customer who was erased in that time can reappear.")
                 .formatted(
                         jurisdiction,

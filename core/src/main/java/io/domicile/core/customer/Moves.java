@@ -1,6 +1,7 @@
 package io.domicile.core.customer;
 
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSource;
@@ -123,14 +124,11 @@ public final class Moves {
         change.setClear(true).clearMutations().getHeaderBuilder().setGeneration(move.getAttempt());
         return putMove(
                 change,
-                placement.toBuilder()
+                Quarantine.clearMark(placement.toBuilder())
                         .setResidence(Residence.RESIDENCE_ABSENT)
                         .setAttempt(move.getAttempt())
                         .setEpoch(epoch)
                         .setPinned(false)
-                        .clearLost()
-                        .clearIntactSequence()
-                        .clearHasGap()
                         .setHintJurisdiction(move.getDestinationJurisdiction())
                         .setErased(move.getDestinationJurisdiction().isEmpty())
                         .setNeedsWitness(move.getDestinationJurisdiction().isEmpty()),

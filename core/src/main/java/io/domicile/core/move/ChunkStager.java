@@ -9,6 +9,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.stream.Batches;
 import io.domicile.core.stream.StreamSender;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
@@ -68,6 +69,7 @@ final class ChunkStager {
                 || Customers.isResident(placement)
                 || placement.getErased()
                 || placement.getLost()
+                || Quarantine.isDuplicate(placement)
                 || data.getStream() < stagedStream
                 || data.getIndex() >= proposedCount + StreamSender.MAX_WINDOW_CHUNKS) {
             counters.count(Counter.MOVE_CHUNKS_REFUSED);

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Decision;
@@ -143,7 +144,15 @@ final class Destination {
         // A recovery can find that the customer has arrived since, without the generation of that arrival.
         boolean hasArrivedSince = placement.getAttempt() > attempt
                 && (placement.getLost() || Customers.isResident(customer.getAppliedHeader()));
-        if (!hasArrivedSince && customer.getAppliedHeader().getGeneration() <= attempt) {
+        if (Quarantine.isDuplicate(placement)) {
+            // The mark refuses the chunks. Its removal raises the generation above the attempt of the hint.
+            if (attempt > placement.getAttempt()) {
+                placement
+                        .setAttempt(attempt)
+                        .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
+                        .setEpoch(message.getDecision().getEpoch());
+            }
+        } else if (!hasArrivedSince && customer.getAppliedHeader().getGeneration() <= attempt) {
             if (Customers.isResident(customer.getAppliedHeader())) {
                 // The customer was at the source during the attempt, so no correct source sends this.
                 return;

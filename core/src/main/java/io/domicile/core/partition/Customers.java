@@ -155,8 +155,11 @@ public final class Customers {
         return damages.size();
     }
 
-    public int countUnrepairableCustomers() {
-        return (int) damages.values().stream().filter(Damage::isUnrepairable).count();
+    public List<Digest> listUnrepairableCustomers() {
+        return damages.entrySet().stream()
+                .filter(entry -> entry.getValue().isUnrepairable())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns whether damaged records were replaced since the last call. Only a purge overwrites their bytes. */

@@ -2,6 +2,7 @@ package io.domicile.core.partition;
 
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
@@ -23,9 +24,8 @@ public final class LossMarks {
     /** Returns {@code next} with the marks for keeping the records of {@code previous}. */
     static Placement markLoss(CustomerHeader previous, Placement next) {
         Placement marks = previous.getPlacement();
-        return next.toBuilder()
+        return addReasons(marks, next.toBuilder())
                 .setIntactSequence(marks.hasIntactSequence() ? marks.getIntactSequence() : previous.getSequence())
-                .setHasGap(marks.getHasGap() || next.getHasGap())
                 .build();
     }
 
@@ -51,10 +51,17 @@ public final class LossMarks {
     }
 
     static Placement copyMarks(Placement source, Placement target) {
-        Placement.Builder result = target.toBuilder().clearIntactSequence().setHasGap(source.getHasGap());
+        Placement.Builder result =
+                addReasons(source, target.toBuilder().clearIntactSequence().clearHasGap());
         if (source.hasIntactSequence()) {
             result.setIntactSequence(source.getIntactSequence());
         }
         return result.build();
+    }
+
+    /** The quarantine of records stays with them, because the change that ended it may have replaced them. */
+    private static Placement.Builder addReasons(Placement source, Placement.Builder target) {
+        source.getQuarantineReasonsList().forEach(reason -> Quarantine.addReason(target, reason));
+        return target.setHasGap(target.getHasGap() || source.getHasGap());
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.core.recovery;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -10,6 +11,7 @@ import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,8 @@ final class CustomerResolver {
     private Set<String> reconcilingJurisdictions = Set.of();
     private Set<String> recoveredJurisdictions = Set.of();
     private @Nullable Location localLocation;
+    private boolean provesErasure = true;
+    private boolean provesDeparture = true;
 
     /** Edits {@code change}, the next one after {@code previous}. {@code records} has one per jurisdiction at most. */
     CustomerResolver(
@@ -97,6 +101,12 @@ final class CustomerResolver {
     /** Names the jurisdictions that may have forgotten a move of the customer, and will not reconcile it again. */
     void setRecoveredJurisdictions(Set<String> jurisdictions) {
         recoveredJurisdictions = jurisdictions;
+    }
+
+    /** Without the proof of {@link RestoredCopy}, an erasure or a departure keeps the records. */
+    void setProofs(boolean provesErasure, boolean provesDeparture) {
+        this.provesErasure = provesErasure;
+        this.provesDeparture = provesDeparture;
     }
 
     /** Applies {@code arrival} to the local header. The caller has applied it to the records. */
@@ -196,7 +206,9 @@ final class CustomerResolver {
         settleArrivals();
         Outcome outcome = Outcome.UNCHANGED;
         if (isHere && !placement.getErased()) {
-            outcome = wasErased ? erase() : keep(hasSupersededCopy(location));
+            outcome = wasErased && provesErasure
+                    ? erase()
+                    : keep(!wasErased && provesDeparture && hasSupersededCopy(location));
         } else if (location != null && !placement.getErased()) {
             outcome = depart(location);
         }
@@ -421,11 +433,10 @@ final class CustomerResolver {
 
     private Outcome keep(boolean discardsRecords) {
         Outcome outcome = Outcome.UNCHANGED;
-        boolean isPrepared = placement.getResidence() == Residence.RESIDENCE_PREPARED;
-        if (discardsRecords || !(isPrepared || Customers.isResident(previous))) {
+        if (discardsRecords || !RestoredCopy.hasRecords(previous)) {
             outcome = Outcome.LOST;
             removeRecords(previous.getGeneration() + (placement.getLost() ? 0 : 1));
-        } else if (isPrepared) {
+        } else if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             outcome = Outcome.ARRIVED;
         }
         placement
@@ -470,7 +481,14 @@ final class CustomerResolver {
             // The source has not decided the move, and starts its copy again.
             return Outcome.UNCHANGED;
         }
-        removeRecords(Math.max(previous.getGeneration() + (isStaged ? 1 : 0), location.attempt()));
+        // The receipt of a reconstructed move states that no older records are here.
+        if (provesDeparture
+                || moves.values().stream()
+                        .anyMatch(move -> Moves.isCommitted(move) && move.getAttempt() > previous.getGeneration())) {
+            removeRecords(Math.max(previous.getGeneration() + (isStaged ? 1 : 0), location.attempt()));
+        } else {
+            Quarantine.addReason(placement, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
+        }
         placement
                 .setResidence(Residence.RESIDENCE_ABSENT)
                 .setAttempt(location.attempt())
@@ -478,7 +496,6 @@ final class CustomerResolver {
                         .mapToLong(record -> record.summary().getEpoch())
                         .reduce(placement.getEpoch(), Math::max))
                 .setHintJurisdiction(location.jurisdiction())
-                .clearLost()
                 .clearPinned()
                 .clearStream()
                 .clearNextChunk();
@@ -487,7 +504,7 @@ final class CustomerResolver {
 
     private void removeRecords(int generation) {
         change.setClear(true).getHeaderBuilder().setGeneration(generation);
-        placement.clearIntactSequence().clearHasGap();
+        Quarantine.clearMark(placement);
     }
 
     /** Returns the last committed move to this jurisdiction before {@code attempt}, or 0. */

@@ -31,6 +31,18 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
         return attempts.build().distinct();
     }
 
+    /** Returns the attempts after which the customer, or a complete copy of it, was outside {@code requester}. */
+    IntStream streamAttemptsOutside(String requester) {
+        return IntStream.concat(
+                IntStream.concat(
+                                streamArrivals(),
+                                IntStream.of(
+                                        hasCompleteCopy() ? summary.getGeneration() : 0,
+                                        location.jurisdiction().equals(requester) ? 0 : location.attempt()))
+                        .filter(attempt -> attempt > 0),
+                listDepartures().stream().mapToInt(move -> move.getAttempt() - 1));
+    }
+
     /** Returns whether the customer was created here. A move that a recovery has reconstructed does not show that. */
     boolean provesCreation() {
         return listDepartures().stream().noneMatch(MoveSummary::getReconciled)

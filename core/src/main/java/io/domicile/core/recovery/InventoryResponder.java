@@ -19,6 +19,7 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
@@ -244,6 +245,9 @@ final class InventoryResponder {
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLost(placement.getLost())
+                .setHasAmbiguousErasure(placement
+                        .getQuarantineReasonsList()
+                        .contains(QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE))
                 .setLocationAttempt(location.attempt());
         placement.getMoveSourcesList().stream()
                 .filter(source -> !source.getJurisdiction().equals(requester))

@@ -4,18 +4,21 @@ import io.domicile.core.partition.LossMarks;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
+import io.domicile.protocol.wire.RecoveryStatus;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs and lists the customers whose {@link LossMarks} this process has applied. */
+/** Logs each new quarantine, and lists the customers who need attention without one. */
 public final class MarkedCustomers {
     private static final Logger LOG = LoggerFactory.getLogger(MarkedCustomers.class);
 
     private final LocalShard localShard;
-    private final Set<String> customersWithGaps = new LinkedHashSet<>();
+    private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
     private final Set<String> rolledBackCustomers = new LinkedHashSet<>();
 
     MarkedCustomers(LocalShard localShard) {
@@ -23,29 +26,33 @@ public final class MarkedCustomers {
     }
 
     public void observePlacement(Digest digest, Placement previous, Placement placement) {
-        if (digest.isCatalog()) {
-            return;
+        QuarantineReason reason = Quarantine.getReason(placement);
+        if (reason != Quarantine.getReason(previous) && Quarantine.isQuarantined(placement)) {
+            LOG.warn("{}: customer {} is quarantined as {}", localShard, digest, Quarantine.getName(reason));
         }
         if (placement.getHasGap()) {
             rolledBackCustomers.remove(digest.toString());
-            addCustomer(customersWithGaps, digest, "has lost earlier writes and kept later ones; restore or erase it");
-        } else if (LossMarks.needsAcceptance(placement)) {
+        } else if (LossMarks.needsAcceptance(placement) && !digest.isCatalog()) {
             addCustomer(rolledBackCustomers, digest, "has lost the changes after its newest intact copy");
-        } else if (previous.getHasGap()) {
-            customersWithGaps.remove(digest.toString());
         }
     }
 
-    Set<String> getCustomersWithGaps() {
-        return customersWithGaps;
+    void addUnrepeatedErasure(Digest digest, String home) {
+        addCustomer(
+                unrepeatedErasures,
+                digest,
+                "was erased, and is in the restored data of " + home
+                        + "; erase it again, unless its id was created again");
     }
 
-    Set<String> getRolledBackCustomers() {
-        return rolledBackCustomers;
+    RecoveryStatus.Builder createStatus() {
+        return RecoveryStatus.newBuilder()
+                .addAllUnrepeatedErasures(unrepeatedErasures)
+                .addAllRolledBackCustomers(rolledBackCustomers);
     }
 
     void clearLists() {
-        customersWithGaps.clear();
+        unrepeatedErasures.clear();
         rolledBackCustomers.clear();
     }
 

@@ -45,13 +45,10 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One leader's work on a group that an operator has restarted. The group serves nothing until it ends, and a successor
@@ -70,7 +67,6 @@ final class Reconciliation {
         Reconciliation createReconciliation(Partition partition, RaftGroup group, Leader leader);
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(Reconciliation.class);
     private static final String UNKNOWN_JURISDICTION = "";
     private static final long REPAIR_TIMEOUT_MILLIS = 10_000;
 
@@ -87,10 +83,8 @@ final class Reconciliation {
     private final Customers customers;
     private final CatchUp catchUp;
     private final Border border;
-    private final UndoneMoves undoneMoves;
-    private final Consumer<String> lossListener;
-    private final Consumer<Digest> unrepeatedErasureListener;
-    private final Consumer<Digest> gapListener;
+    private final Map<Digest, Integer> finishedAttempts;
+    private final MarkedCustomers markedCustomers;
     private final Partition partition;
     private final RaftGroup group;
     private final Leader leader;
@@ -117,10 +111,10 @@ final class Reconciliation {
     /** The customers whose moves only other jurisdictions show, and whom the next query must name. */
     private final NavigableSet<Digest> foreignMovedDigests = new TreeSet<>();
 
-    /** The customers that are marked as lost and not reported yet, because another recovery can still claim them. */
-    private final NavigableSet<Digest> claimableLosses = new TreeSet<>();
+    /** The last customer who is marked as lost, and whom another recovery can still claim. */
+    private @Nullable Digest lastClaimableLoss;
 
-    /** The jurisdictions that had not reconciled all of {@link #claimableLosses} at their last answer. */
+    /** The jurisdictions that had not reconciled {@link #lastClaimableLoss} at their last answer. */
     private List<String> possibleClaimants = List.of();
 
     /** The jurisdictions that had yet to reserve an id of the last complete page. */
@@ -137,10 +131,8 @@ final class Reconciliation {
             Customers customers,
             CatchUp catchUp,
             Border border,
-            UndoneMoves undoneMoves,
-            Consumer<String> lossListener,
-            Consumer<Digest> unrepeatedErasureListener,
-            Consumer<Digest> gapListener,
+            Map<Digest, Integer> finishedAttempts,
+            MarkedCustomers markedCustomers,
             Partition partition,
             RaftGroup group,
             Leader leader) {
@@ -154,10 +146,8 @@ final class Reconciliation {
         this.customers = customers;
         this.catchUp = catchUp;
         this.border = border;
-        this.undoneMoves = undoneMoves;
-        this.lossListener = lossListener;
-        this.unrepeatedErasureListener = unrepeatedErasureListener;
-        this.gapListener = gapListener;
+        this.finishedAttempts = finishedAttempts;
+        this.markedCustomers = markedCustomers;
         this.partition = partition;
         this.group = group;
         this.leader = leader;
@@ -246,8 +236,8 @@ final class Reconciliation {
         }
         if (!hasAllCustomers) {
             collectCustomers();
-        } else if (cursor == null && !claimableLosses.isEmpty()) {
-            reportUnclaimedLosses();
+        } else if (cursor == null && lastClaimableLoss != null) {
+            awaitClaims(lastClaimableLoss);
         } else if (cursor == null) {
             finish();
         } else if (erasures != null && health.hasCapacity() && !health.isBacklogged()) {
@@ -273,7 +263,7 @@ final class Reconciliation {
             }
         }
         partition.listGapRepairs(group).forEach(repair -> {
-            gapListener.accept(new Digest(repair.getDigestHigh(), repair.getDigestLow()));
+            counters.count(Counter.GAPS_REPAIRED);
             proposeChange(repair);
         });
         // A repair in another group's log can release a customer to this group.
@@ -443,26 +433,28 @@ final class Reconciliation {
     }
 
     /**
-     * Returns whether a restored header shows an erasure that all jurisdictions had forgotten, and one of them serves the id
-     * again. That can be a new customer, whom a later recovery must not erase.
+     * Finds the home that the id has got since a restored erasure, which all jurisdictions had forgotten. It can have a new
+     * customer.
      */
-    private static boolean hasSupersededErasure(Digest digest, CustomerHeader header, InventoryPage complete) {
+    private static @Nullable ForeignRecord findHomeAfterErasure(
+            Digest digest, CustomerHeader header, InventoryPage complete) {
         Placement placement = header.getPlacement();
         Set<String> erasingJurisdictions = complete.getErasingJurisdictions(digest);
-        return (placement.getErased()
-                        || placement.getErasingJurisdictionsCount() > 0
-                        || !erasingJurisdictions.isEmpty()
-                        || complete.getErasures().foreign().contains(digest))
-                && complete.getRecords(digest).stream()
-                        // The source's hint has the same attempt as the home.
-                        .max(Comparator.<ForeignRecord>comparingInt(
-                                        record -> record.location().attempt())
-                                .thenComparing(ForeignRecord::isServingHome))
-                        .filter(newest -> newest.isServingHome()
-                                && newest.isResident()
-                                && newest.location().attempt() > placement.getAttempt()
-                                && !erasingJurisdictions.contains(newest.jurisdiction()))
-                        .isPresent();
+        boolean hasErasure = placement.getErased()
+                || placement.getErasingJurisdictionsCount() > 0
+                || !erasingJurisdictions.isEmpty()
+                || complete.getErasures().foreign().contains(digest);
+        return complete.getRecords(digest).stream()
+                // The source's hint has the same attempt as the home.
+                .max(Comparator.<ForeignRecord>comparingInt(
+                                record -> record.location().attempt())
+                        .thenComparing(ForeignRecord::isServingHome))
+                .filter(newest -> hasErasure
+                        && newest.isServingHome()
+                        && newest.isResident()
+                        && newest.location().attempt() > placement.getAttempt()
+                        && !erasingJurisdictions.contains(newest.jurisdiction()))
+                .orElse(null);
     }
 
     /**
@@ -598,13 +590,28 @@ final class Reconciliation {
                 && (erasures.foreign().contains(digest) || witnessed.foreign().contains(digest))) {
             erasingJurisdictions.add(UNKNOWN_JURISDICTION);
         }
-        boolean isErasureSuperseded = hasSupersededErasure(digest, header, complete);
-        if (isErasureSuperseded) {
+        ForeignRecord laterHome = findHomeAfterErasure(digest, header, complete);
+        if (laterHome != null) {
             resolver.dropErasure();
             erasingJurisdictions.clear();
+            if (laterHome.summary().getHasAmbiguousErasure()) {
+                // That home can lose its mark, and must then find the erasure again.
+                erasingJurisdictions.add(UNKNOWN_JURISDICTION);
+            }
         }
-        boolean wasErasedAbroad = hasLocation(header, records) && !erasingJurisdictions.isEmpty();
-        CustomerResolver.Outcome outcome = resolver.resolve(wasErased || wasErasedAbroad);
+        boolean hasErasure = wasErased || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
+        RestoredCopy copy = new RestoredCopy(localShard.getJurisdiction().name(), header, records);
+        boolean hasErasedHomeAbroad = !complete.getErasingJurisdictions(digest).isEmpty();
+        resolver.setProofs(
+                !hasErasure || copy.provesErasure(customers.getStore(), digest, hasErasedHomeAbroad),
+                copy.provesDeparture());
+        CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
+        if (Customers.isResident(change.getHeader())) {
+            copy.markUnprovenResident(
+                    change.getHeaderBuilder().getPlacementBuilder(),
+                    hasErasure,
+                    finishedAttempts.getOrDefault(digest, 0));
+        }
         boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
                 || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));
         if (removesRecords
@@ -617,15 +624,10 @@ final class Reconciliation {
             return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
-        if ((wasErased || isErasureSuperseded)
+        if ((wasErased || laterHome != null)
                 && !hint.isEmpty()
                 && !complete.getErasingJurisdictions(digest).contains(hint)) {
-            LOG.warn(
-                    "{}: erased customer {} is in the restored data of {}; erase it again, unless its id was created again",
-                    localShard,
-                    digest,
-                    hint);
-            unrepeatedErasureListener.accept(digest);
+            markedCustomers.addUnrepeatedErasure(digest, hint);
         }
         if (header.getSequence() == 0 && !resolver.needsHeader()) {
             if (erasingJurisdictions.isEmpty()) {
@@ -645,12 +647,17 @@ final class Reconciliation {
             placement.addAllLostDiskJurisdictions(complete.getLostDiskJurisdictions());
         }
         proposeChange(change.build());
-        undoneMoves.checkReconciledHeader(digest, change.getHeader(), records);
-        if (outcome == CustomerResolver.Outcome.LOST
-                && !complete.listUnreconciledJurisdictions(digest).isEmpty()) {
-            claimableLosses.add(digest);
-        } else {
-            reportOutcome(digest, change.getHeader(), outcome);
+        switch (outcome) {
+            case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
+            case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);
+            case ERASED -> counters.count(Counter.ERASURES_REPEATED);
+            case LOST -> {
+                counters.count(Counter.CUSTOMERS_LOST);
+                if (!complete.listUnreconciledJurisdictions(digest).isEmpty()) {
+                    lastClaimableLoss = digest;
+                }
+            }
+            case UNCHANGED -> {}
         }
         return true;
     }
@@ -667,22 +674,8 @@ final class Reconciliation {
         leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
     }
 
-    private void reportOutcome(Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome) {
-        switch (outcome) {
-            case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
-            case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);
-            case ERASED -> counters.count(Counter.ERASURES_REPEATED);
-            case LOST -> {
-                int attempt = header.getPlacement().getArrivalAttempt();
-                lossListener.accept((attempt == 0 ? digest : new MoveId(digest, attempt)).toString());
-            }
-            case UNCHANGED -> {}
-        }
-    }
-
-    /** Reports {@link #claimableLosses} once every other recovery has passed them. This group grants claims meanwhile. */
-    private void reportUnclaimedLosses() {
-        Digest last = claimableLosses.last();
+    /** Until every other recovery has passed {@code last}, this group grants claims, and no operator can erase a loss. */
+    private void awaitClaims(Digest last) {
         if (page == null) {
             page = new InventoryPage(localShard, clock, random, border, last, last, List.of());
         }
@@ -693,16 +686,7 @@ final class Reconciliation {
         possibleClaimants = page.listUnreconciledJurisdictions(last);
         page = null;
         if (possibleClaimants.isEmpty()) {
-            // A step reads at most as many headers as one page has.
-            for (int count = InventoryResponder.getPageSize(settings);
-                    count > 0 && !claimableLosses.isEmpty();
-                    count--) {
-                Digest digest = claimableLosses.removeFirst();
-                CustomerHeader header = customers.getHeader(digest);
-                if (header.getPlacement().getLost()) {
-                    reportOutcome(digest, header, CustomerResolver.Outcome.LOST);
-                }
-            }
+            lastClaimableLoss = null;
         }
     }
 

@@ -24,10 +24,12 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.FinishedMove;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.IncarnationNotice;
 import io.domicile.protocol.wire.RecoveryStatus;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,13 +58,13 @@ public final class RecoveryCoordinator {
     private final Runnable onJoin;
     private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
-    private final UndoneMoves undoneMoves;
     private final WriteTimeRecorder writeTimeRecorder;
     private final Reconciliation.ReconciliationFactory reconciliationFactory;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
-    private final Set<String> lostCustomers = new LinkedHashSet<>();
-    private final Set<String> unrepeatedErasures = new LinkedHashSet<>();
     private final MarkedCustomers markedCustomers;
+
+    /** Each customer's newest move abroad in the operator's receipts. */
+    private final Map<Digest, Integer> finishedAttempts = new HashMap<>();
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
@@ -117,7 +119,6 @@ public final class RecoveryCoordinator {
                 new LostHolders(localShard, incarnations),
                 this::hasAllCustomers,
                 this::findCursor);
-        undoneMoves = new UndoneMoves(localShard);
         reconciliationFactory = (partition, group, leader) -> new Reconciliation(
                 localShard,
                 settings,
@@ -129,10 +130,8 @@ public final class RecoveryCoordinator {
                 customers,
                 catchUp,
                 border,
-                undoneMoves,
-                this::reportLoss,
-                this::reportUnrepeatedErasure,
-                this::reportGap,
+                finishedAttempts,
+                markedCustomers,
                 partition,
                 group,
                 leader);
@@ -181,7 +180,10 @@ public final class RecoveryCoordinator {
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(identity))) {
-            undoneMoves.addFinishedMoves(order.getMovesAbroadList(), digest -> partitions.find(digest) != null);
+            for (FinishedMove move : order.getMovesAbroadList()) {
+                finishedAttempts.put(new Digest(move.getDigestHigh(), move.getDigestLow()), move.getAttempt());
+            }
+            finishedAttempts.keySet().removeIf(digest -> partitions.find(digest) == null);
             erasures = new ProvenErasures(
                     selectErasures(order.getErasedDigestsList()), selectErasures(order.getForeignErasedDigestsList()));
         }
@@ -203,10 +205,8 @@ public final class RecoveryCoordinator {
         onJoin.run();
         erasures = null;
         if (incarnation != continuingIncarnation) {
-            undoneMoves.clearMoves();
+            finishedAttempts.clear();
             earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
-            lostCustomers.clear();
-            unrepeatedErasures.clear();
             markedCustomers.clearLists();
         }
         surveyedJurisdictions.clear();
@@ -300,7 +300,8 @@ public final class RecoveryCoordinator {
     public RecoveryStatus getStatus() {
         Set<String> awaited = new TreeSet<>();
         reconciliations.values().forEach(each -> awaited.addAll(each.listAwaitedJurisdictions()));
-        return RecoveryStatus.newBuilder()
+        return markedCustomers
+                .createStatus()
                 .setIncarnation(incarnations.getCurrent())
                 .setHighestIncarnation(Math.max(incarnations.getHighest(), incarnations.getLastOrdered()))
                 .setOrderedIncarnation(
@@ -318,11 +319,6 @@ public final class RecoveryCoordinator {
                 .addAllWitnessedDiskIds(witnesses.getWitnessedDiskIds())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
-                .addAllUndoneMoves(undoneMoves.getMoveIds())
-                .addAllLostCustomers(lostCustomers)
-                .addAllUnrepeatedErasures(unrepeatedErasures)
-                .addAllCustomersWithGaps(markedCustomers.getCustomersWithGaps())
-                .addAllRolledBackCustomers(markedCustomers.getRolledBackCustomers())
                 .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
                 .setNewestWriteMillis(incarnations.getNewestWriteMillis())
                 .putAllLaggingWriteMillis(incarnations.getLaggingWriteMillis())
@@ -355,13 +351,8 @@ public final class RecoveryCoordinator {
     }
 
     private NavigableSet<Digest> selectErasures(List<Long> halves) {
-        NavigableSet<Digest> digests = new TreeSet<>();
-        for (int index = 0; index < halves.size(); index += 2) {
-            Digest digest = new Digest(halves.get(index), halves.get(index + 1));
-            if (partitions.find(digest) != null && !digest.isCatalog()) {
-                digests.add(digest);
-            }
-        }
+        NavigableSet<Digest> digests = new TreeSet<>(InventoryResponder.decodeDigests(halves));
+        digests.removeIf(digest -> partitions.find(digest) == null || digest.isCatalog());
         return digests;
     }
 
@@ -384,24 +375,5 @@ public final class RecoveryCoordinator {
         return reconciliation != null
                 ? reconciliation.getCursor()
                 : localShard.getTopology().getFirstDigest(partition.getIndex());
-    }
-
-    private void reportUnrepeatedErasure(Digest digest) {
-        if (unrepeatedErasures.size() < Limits.MAX_LISTED_MOVES) {
-            unrepeatedErasures.add(digest.toString());
-        }
-    }
-
-    private void reportGap(Digest digest) {
-        counters.count(Counter.GAPS_REPAIRED);
-        LOG.warn("{}: closes a gap in the history of customer {}", localShard, digest);
-    }
-
-    private void reportLoss(String customer) {
-        counters.count(Counter.CUSTOMERS_LOST);
-        LOG.warn("{}: the records of customer {} are lost; it can only be erased", localShard, customer);
-        if (lostCustomers.size() < Limits.MAX_LISTED_MOVES) {
-            lostCustomers.add(customer);
-        }
     }
 }

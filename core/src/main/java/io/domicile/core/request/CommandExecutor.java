@@ -22,7 +22,6 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Placement;
-import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -147,6 +146,8 @@ public final class CommandExecutor {
         boolean resident = Customers.isResident(customer.getPlacement());
         if (request.refersToMove()) {
             return tryMoveCommand(customer, request.toMessage(), responder);
+        } else if (request.refersToDuplicate()) {
+            return tryDuplicateCommand(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {
             return false;
         } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
@@ -160,19 +161,11 @@ public final class CommandExecutor {
         } else if (request.hasRestoreRecords() && store.isCustomerDamaged(customer.getDigest())) {
             // It waits until every other replica has said whether it can repair the customer.
             return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);
-        } else if (Quarantine.getReason(customer.getPlacement())
-                        == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE
-                && Requests.needsIntactRecords(request.toMessage())) {
+        } else if (Quarantine.isQuarantined(customer.getPlacement())
+                && !QuarantineCommands.acceptsRequest(customer.getPlacement(), request.toMessage())) {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(
-                    responder,
-                    request.getCallId(),
-                    Failures.create(
-                            FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                            "a restore of the customer is unfinished; an operator must run 'customer restore' to its end, or 'customer erase'"));
-        } else if (customer.getPlacement().getHasGap() && !acceptsGap(request.toMessage())) {
-            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
-            responses.sendResponse(responder, request.getCallId(), Failures.describeGap());
+                    responder, request.getCallId(), Failures.describeQuarantine(customer.getPlacement()));
         } else if (resident && LossMarks.needsAcceptance(customer.getPlacement())) {
             acceptRollback(customer);
             return false;
@@ -215,8 +208,33 @@ public final class CommandExecutor {
         return true;
     }
 
-    private static boolean acceptsGap(Request request) {
-        return !Requests.needsIntactRecords(request) || request.getScan().getAllowsGap();
+    private boolean tryDuplicateCommand(OwnedCustomer customer, RequestView request, Responder responder) {
+        Placement placement = customer.getPlacement();
+        if (!Quarantine.isDuplicate(placement)) {
+            if (!customer.tryConfirmByQuorum()) {
+                return false;
+            }
+            // An erased customer stores no result, and the goal of the earlier attempt is reached.
+            boolean isRepeatedErasure = !request.hasScan() && request.getAfterUnknownOutcome();
+            responses.sendResponse(
+                    responder,
+                    request.getCallId(),
+                    isRepeatedErasure
+                            ? placements.describe(placement)
+                            : Failures.create(
+                                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                                    localShard.getJurisdiction().name() + " has no duplicate of the customer"));
+        } else if (request.hasScan()) {
+            return reads.executeRead(customer, request, responder);
+        } else {
+            writes.proposeChange(
+                    customer,
+                    QuarantineCommands.eraseDuplicate(placement, customer.createChange()),
+                    placements.describe(placement).build(),
+                    responder,
+                    request.getCallId());
+        }
+        return true;
     }
 
     /** Separates the writes that were evaluated on the lost state from those that follow. The request waits for it. */

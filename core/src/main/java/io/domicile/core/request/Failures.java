@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import io.domicile.core.move.Locator;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
@@ -31,11 +32,10 @@ final class Failures {
         return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
     }
 
-    static Response.Builder describeGap() {
+    static Response.Builder describeQuarantine(Placement placement) {
         return create(
                 FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                "a recovery lost earlier writes of the customer and kept later ones; an operator must run"
-                        + " 'export --include-gaps', correct the records, and run 'customer restore'");
+                "the customer is " + QuarantineCommands.describeMark(placement));
     }
 
     /** Says why a customer who is not resident cannot be served. Only the issuer knows that an id is unused. */
@@ -51,10 +51,14 @@ final class Failures {
         if (placement.getErased() || hint.equals(localJurisdiction)) {
             return create(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND, "the customer does not exist");
         }
+        String duplicate = Quarantine.isDuplicate(placement)
+                ? "; the restored records here are " + QuarantineCommands.describeMark(placement)
+                : "";
         return Response.newBuilder()
                 .setFailure(Failure.newBuilder()
                         .setCode(FailureCode.FAILURE_CODE_WRONG_JURISDICTION)
-                        .setDetail("the customer does not reside in " + localJurisdiction + "; ask in " + hint)
+                        .setDetail(
+                                "the customer does not reside in " + localJurisdiction + "; ask in " + hint + duplicate)
                         .setHintJurisdiction(hint)
                         .setHintEpoch(placement.getEpoch()));
     }

@@ -26,6 +26,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PeerMessage;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Redirect;
 import io.domicile.protocol.wire.RelayedRequest;
 import io.domicile.protocol.wire.Request;
@@ -410,7 +411,9 @@ public final class RequestHandler {
                     unrepairable
                             ? Failures.create(
                                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                                    "the customer's records are damaged on every replica; an operator must run 'customer restore' or 'customer erase'")
+                                    "the customer is "
+                                            + QuarantineCommands.describeReason(
+                                                    QuarantineReason.QUARANTINE_REASON_DAMAGED))
                             : Failures.createUnavailable(
                                     "the customer's records are damaged, and are being repaired from another replica"));
         }

@@ -63,6 +63,11 @@ public record Floors(long version, long epoch, int attempt) {
         return Math.min(nextFloor, MAX_JSON_INTEGER) - RESERVED_VERSIONS;
     }
 
+    /** Returns whether {@code laterAttempt} can follow {@code attempt} without a recovery, which adds ten times this distance. */
+    public static boolean continuesAttempt(int attempt, int laterAttempt) {
+        return laterAttempt >= attempt && laterAttempt - attempt < ATTEMPTS_PER_INCARNATION / 10;
+    }
+
     /**
      * Also adds the time to the attempt, and to a version or an epoch that is below its floor. An incarnation is used twice
      * if every record of it was lost, and the second use then still starts above the values of the first.

@@ -20,6 +20,6 @@ class MarkedCustomersTest {
         marked.observePlacement(Digest.MAX, Placement.getDefaultInstance(), rolledBack);
         marked.observePlacement(customer, Placement.getDefaultInstance(), rolledBack);
 
-        assertThat(marked.getRolledBackCustomers()).containsExactly(customer.toString());
+        assertThat(marked.createStatus().getRolledBackCustomersList()).containsExactly(customer.toString());
     }
 }

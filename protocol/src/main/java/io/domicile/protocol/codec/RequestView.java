@@ -261,6 +261,7 @@ public final class RequestView {
     public boolean canChangeState() {
         return isWrite
                 || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER
+                || commandNumber == Request.ERASE_DUPLICATE_FIELD_NUMBER
                 || commandNumber == Request.RETIRE_DISK_FIELD_NUMBER
                 || commandNumber == Request.FORCE_REBUILD_FIELD_NUMBER;
     }
@@ -296,10 +297,15 @@ public final class RequestView {
         return commandNumber == Request.GET_MOVE_FIELD_NUMBER || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER;
     }
 
+    /** Returns whether the request reads or erases a quarantined duplicate instead of the customer. */
+    public boolean refersToDuplicate() {
+        return commandNumber == Request.ERASE_DUPLICATE_FIELD_NUMBER || (hasScan() && scan.getReadsDuplicate());
+    }
+
     /** See {@link Requests#needsResidence}. */
     public boolean needsResidence() {
         return hasTransaction()
-                || hasScan()
+                || (hasScan() && !scan.getReadsDuplicate())
                 || hasRestoreRecords()
                 || (!idempotencyKey.isEmpty() && Requests.needsResidence(toMessage()));
     }

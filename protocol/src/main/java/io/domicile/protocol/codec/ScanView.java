@@ -18,6 +18,7 @@ public final class ScanView {
     private int limit;
     private boolean reverse;
     private boolean keysOnly;
+    private boolean readsDuplicate;
 
     public Slice getPrefix() {
         return prefix;
@@ -25,6 +26,10 @@ public final class ScanView {
 
     public Slice getAfterKey() {
         return afterKey;
+    }
+
+    public boolean getReadsDuplicate() {
+        return readsDuplicate;
     }
 
     public int getLimit() {
@@ -63,6 +68,7 @@ public final class ScanView {
         exportCursor.clear();
         isExport = false;
         limit = 0;
+        readsDuplicate = false;
         reverse = false;
         keysOnly = false;
     }
@@ -72,6 +78,7 @@ public final class ScanView {
             int tag = reader.readTag();
             switch (tag) {
                 case (Scan.PREFIX_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(prefix);
+                case (Scan.READS_DUPLICATE_FIELD_NUMBER << 3) | VARINT -> readsDuplicate = reader.readBool();
                 case (Scan.LIMIT_FIELD_NUMBER << 3) | VARINT -> limit = (int) reader.readVarint();
                 case (Scan.REVERSE_FIELD_NUMBER << 3) | VARINT -> reverse = reader.readBool();
                 case (Scan.KEYS_ONLY_FIELD_NUMBER << 3) | VARINT -> keysOnly = reader.readBool();

@@ -8,6 +8,7 @@ import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
  * @param awaitedJurisdictions those whose answer an unfinished {@code region recover} needs
  * @param servingGroupCount the groups that have such a leader
  * @param homeLeaderCount the serving groups whose leader is in their home region
+ * @param quarantinedCustomerCount the customers who wait for an operator, in the groups that have a leader
  */
 public record JurisdictionHealth(
         String name,
@@ -46,6 +48,7 @@ public record JurisdictionHealth(
         int groupCount,
         int servingGroupCount,
         int homeLeaderCount,
+        int quarantinedCustomerCount,
         List<NodeHealth> nodes) {
     private static final int MAJORITY = Topology.REGION_COUNT / 2 + 1;
     private static final Executor CONFIRMATION_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
@@ -131,15 +134,19 @@ public record JurisdictionHealth(
                 (int) leaderships.stream()
                         .filter(each -> each.leaderRegion() == each.home())
                         .count(),
+                reports.stream()
+                        .flatMap(report -> report.status().stream())
+                        .mapToInt(ShardStatus::getQuarantinedCustomerCount)
+                        .sum(),
                 nodes);
     }
 
-    /** Returns whether it serves, and a full disk or an unrepairable customer keeps it from having no problems. */
+    /** Returns whether it serves, and a full disk or a quarantined customer keeps it from having no problems. */
     public boolean isServingWithLastingProblem() {
         return serving
                 && catalogAvailable
                 && nodes.stream().allMatch(node -> node.isUp() || node.diskFull())
-                && nodes.stream().anyMatch(node -> node.diskFull() || node.unrepairableCustomerCount() > 0);
+                && (quarantinedCustomerCount > 0 || nodes.stream().anyMatch(NodeHealth::diskFull));
     }
 
     /** Returns what is left to repair or hand over. */
@@ -152,6 +159,10 @@ public record JurisdictionHealth(
                 .filter(node -> node.damagedCustomerCount() > 0)
                 .forEach(node -> problems.add("%s has %d damaged customers, %d of them on every replica"
                         .formatted(node.name(), node.damagedCustomerCount(), node.unrepairableCustomerCount())));
+        if (quarantinedCustomerCount > 0) {
+            problems.add(
+                    "%d quarantined customers; see 'customer list --quarantined'".formatted(quarantinedCustomerCount));
+        }
         if (serving && !acceptsWrites) {
             problems.add(
                     nodes.stream().anyMatch(NodeHealth::diskFull)

@@ -48,6 +48,8 @@ public record Order(
                         && request.getExpectedPlacementVersion() != 0
                         && request.getStartMove().getExpectedEpoch() != Limits.QUERY_EPOCH)
                 || request.hasAbortMove()
+                || request.hasReleaseCustomer()
+                || request.hasEraseDuplicate()
                 || request.hasRestoreRecords()
                 || request.hasRetireDisk()
                 || request.getForceRebuild().getIncarnation() != 0
@@ -83,6 +85,10 @@ public record Order(
                     new Recovery(request.getForceRebuild()));
         } else if (request.hasRestoreRecords()) {
             return new Order("restore", digest.toString(), null, null, null, null, null, null, null, null);
+        } else if (request.hasReleaseCustomer()) {
+            return describeRelease(digest);
+        } else if (request.hasEraseDuplicate()) {
+            return describeDuplicateErasure(digest);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -106,6 +112,14 @@ public record Order(
 
     public static Order describeErasure(Digest digest) {
         return new Order("erase", digest.toString(), null, null, null, null, null, null, null, null);
+    }
+
+    public static Order describeRelease(Digest digest) {
+        return new Order("release", digest.toString(), null, null, null, null, null, null, null, null);
+    }
+
+    public static Order describeDuplicateErasure(Digest digest) {
+        return new Order("erase_duplicate", digest.toString(), null, null, null, null, null, null, null, null);
     }
 
     public static Order describeAbort(MoveId moveId) {

@@ -28,6 +28,8 @@ enum Endpoint {
     START_MOVE(POST, Paths.CUSTOMER + "/moves"),
     GET_MOVE(GET, Paths.MOVE),
     ABORT_MOVE(POST, Paths.MOVE + "/abort"),
+    RELEASE_CUSTOMER(POST, Paths.CUSTOMER + "/release"),
+    ERASE_DUPLICATE(DELETE, Paths.CUSTOMER + "/duplicate"),
     GET_STATUS(GET, "/v1/status"),
     ADMINISTER(POST, "/v1/admin"),
     GET_HEALTH(GET, "/healthz"),
@@ -98,8 +100,15 @@ enum Endpoint {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
             case CREATE_CUSTOMER, GET_CUSTOMER, PUT_RECORD, GET_RECORD, DELETE_RECORD, SCAN, TRANSACT, REHOME ->
                 Permission.ACCESS_DATA;
-            case ERASE_CUSTOMER, START_MOVE, GET_MOVE, ABORT_MOVE, GET_STATUS, ADMINISTER, GET_CONSOLE ->
-                Permission.OPERATE;
+            case ERASE_CUSTOMER,
+                    START_MOVE,
+                    GET_MOVE,
+                    ABORT_MOVE,
+                    RELEASE_CUSTOMER,
+                    ERASE_DUPLICATE,
+                    GET_STATUS,
+                    ADMINISTER,
+                    GET_CONSOLE -> Permission.OPERATE;
         };
     }
 

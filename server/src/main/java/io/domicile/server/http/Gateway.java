@@ -121,6 +121,15 @@ final class Gateway implements RequestExecutor {
                         .thenApply(move -> createJsonResponse(OK, MoveJson.of(move)));
             case ABORT_MOVE ->
                 runOrder(caller, Order.describeAbort(getMoveId(head)), () -> client.abortMove(head.getResourceName()));
+            case RELEASE_CUSTOMER ->
+                auditOrder(caller, Order.describeRelease(computeDigest(head)), () -> client.releaseCustomer(customerId))
+                        .thenApply(placement -> createJsonResponse(OK, PlacementJson.of(placement)));
+            case ERASE_DUPLICATE ->
+                auditOrder(
+                                caller,
+                                Order.describeDuplicateErasure(computeDigest(head)),
+                                () -> client.eraseDuplicate(customerId))
+                        .thenApply(_ -> createEmptyResponse(NO_CONTENT));
             case GET_CONSOLE ->
                 console.findResource(head.getResourceName())
                         .orElseThrow(() -> new RouteException(List.of()))
@@ -210,22 +219,25 @@ final class Gateway implements RequestExecutor {
         });
     }
 
-    /** The shard sees only this node's certificate, so the caller is recorded here. */
     private CompletableFuture<FullHttpResponse> runOrder(
             Identity caller, Order order, Supplier<CompletableFuture<Move>> action) {
+        return auditOrder(caller, order, action).thenApply(Gateway::createMoveResponse);
+    }
+
+    /** The shard sees only this node's certificate, so the caller is recorded here. */
+    private <T> CompletableFuture<T> auditOrder(Identity caller, Order order, Supplier<CompletableFuture<T>> action) {
         return auditLog.recordOrder(caller, AuditLog.Protocol.HTTP, order)
                 .orTimeout(AUDIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionally(error -> {
                     throw new DomicileException(ErrorCode.UNAVAILABLE, AuditLog.FAILURE_DETAIL);
                 })
-                .thenCompose(recorded -> action.get().whenComplete((move, error) -> {
+                .thenCompose(recorded -> action.get().whenComplete((result, error) -> {
                     if (error == null) {
-                        recorded.recordResult("accepted", move.moveId());
+                        recorded.recordResult("accepted", result instanceof Move move ? move.moveId() : null);
                     } else {
                         recorded.recordResult(getErrorCode(error).getCodeName(), null);
                     }
-                }))
-                .thenApply(Gateway::createMoveResponse);
+                }));
     }
 
     private static FullHttpResponse createMoveResponse(Move move) {

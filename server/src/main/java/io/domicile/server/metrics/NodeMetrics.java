@@ -202,6 +202,10 @@ public final class NodeMetrics {
         Gauge damaged = createGauge("domicile_damaged_customers", "Customers whose records the shard has yet to repair")
                 .labelNames("shard")
                 .register(current);
+        Gauge quarantined = createGauge(
+                        "domicile_quarantined_customers", "Quarantined customers of the groups that the shard leads")
+                .labelNames("shard")
+                .register(current);
         Gauge customers = createGauge("domicile_customers", "Customers and tombstones in the shard's replicas")
                 .labelNames("shard")
                 .register(current);
@@ -233,6 +237,7 @@ public final class NodeMetrics {
                                 groups.labelValues(shard, classifyGroup(group)).inc());
                 customers.labelValues(shard).set((double) status.getCustomerCount());
                 moves.labelValues(shard).set(status.getMovingCustomerCount());
+                quarantined.labelValues(shard).set(status.getQuarantinedCustomerCount());
                 damaged.labelValues(shard).set(status.getDamagedCustomerCount());
                 storage.labelValues(shard, "store").set((double) status.getStoredBytes());
                 storage.labelValues(shard, "live").set((double) status.getLiveBytes());

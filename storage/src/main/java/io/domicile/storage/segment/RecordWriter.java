@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.Import;
@@ -25,6 +26,7 @@ import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.memtable.Memtable;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +136,10 @@ final class RecordWriter {
 
     long getCustomerCount() {
         return headerCache.getCustomerCount();
+    }
+
+    NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
+        return headerCache.getQuarantinedCustomers();
     }
 
     List<Digest> listCustomersWithUnfinishedMoves() {

@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
@@ -42,6 +43,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -340,6 +342,11 @@ public final class SegmentStore implements RecordStore {
             return true;
         });
         return entries;
+    }
+
+    @Override
+    public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
+        return writer.getQuarantinedCustomers();
     }
 
     @Override

@@ -19,8 +19,8 @@ final class MembershipOperator {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** The lists in the output of {@code region recover} that name a loss. */
-    private static final List<String> LOSS_FIELDS = List.of(
-            "lost_customers", "undone_moves", "unrepeated_erasures", "customers_with_gaps", "rolled_back_customers");
+    private static final List<String> LOSS_FIELDS =
+            List.of("quarantined_customers", "unrepeated_erasures", "rolled_back_customers");
 
     /** An operator's procedure. */
     enum Change {

@@ -179,17 +179,15 @@ class RepairIT {
         assertThat(CLUSTER.runCommand("local", "start").stderr()).contains("see 'region recover'");
         assertThat(CLUSTER.runCommand("status").stdout()).contains("service needs 'region recover'");
         assertThat(brazil.sendOnce("GET", "br:left/records/balance").status()).isEqualTo(503);
-        JsonNode result = ClusterExtension.MAPPER.readTree(runRecover(
-                        "br-1",
-                        "--accept-data-loss",
-                        "--receipts",
-                        receipt.toString(),
-                        "--audit-logs",
-                        auditLogs.toString(),
-                        "--output",
-                        "json")
-                .requireSuccess()
-                .stdout());
+        JsonNode result = ClusterExtension.MAPPER.readTree(recoverWithQuarantine(
+                "br-1",
+                "--accept-data-loss",
+                "--receipts",
+                receipt.toString(),
+                "--audit-logs",
+                auditLogs.toString(),
+                "--output",
+                "json"));
 
         assertThat(result.required("repeated_erasures").asInt()).isEqualTo(2);
         assertThat(result.required("reerased_customers").asInt()).isEqualTo(3);
@@ -207,7 +205,7 @@ class RepairIT {
                     .isEqualTo("customer_not_found");
         }
         assertThat(result.required("disks_to_retire").findValuesAsText("node")).contains("br-1-0", "br-2-0", "br-3-0");
-        assertThat(runRecover("br-1", "--accept-data-loss").requireSuccess().stdout())
+        assertThat(recoverWithQuarantine("br-1", "--accept-data-loss"))
                 .contains("nothing was changed", "domicile disk retire br-1-0");
         for (JsonNode disk : result.required("disks_to_retire")) {
             CLUSTER.runCommand(
@@ -235,9 +233,7 @@ class RepairIT {
                 {"format_version": 1, "id": "1", "node": "us-1-0", "order": {"action": "erase", "customer_digest": "%s"}}
                 """.formatted(digest));
 
-        assertThat(runRecover("us-3", "--accept-data-loss", "--audit-logs", auditLog.toString())
-                        .requireSuccess()
-                        .stdout())
+        assertThat(recoverWithQuarantine("us-3", "--accept-data-loss", "--audit-logs", auditLog.toString()))
                 .contains("Lost: " + arrival, digest + " has an unknown outcome");
 
         assertThat(CLUSTER.runCommand("history", "--region", "us-1")
@@ -250,8 +246,9 @@ class RepairIT {
                         .orElseThrow()
                         .version()))
                 .isPositive();
-        assertThat(runRecover("us-3", "--accept-data-loss").requireSuccess().stdout())
-                .contains("nothing was changed");
+        assertThat(recoverWithQuarantine("us-3", "--accept-data-loss")).contains("nothing was changed");
+        CLUSTER.runCommand("customer", "erase", "br:late").requireSuccess();
+        runRecover("us-3", "--accept-data-loss").requireSuccess();
     }
 
     @Test
@@ -308,6 +305,14 @@ class RepairIT {
         return CLUSTER.runCommand("customer", "erase", customerId, "--wait", "--output", "json")
                 .requireSuccess()
                 .stdout();
+    }
+
+    /** Returns the output of a run that must fail because of a quarantined customer. */
+    private static String recoverWithQuarantine(String... arguments) {
+        CommandResult result = runRecover(arguments);
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.stderr()).contains("1 quarantined customers");
+        return result.stdout();
     }
 
     private static CommandResult runRecover(String... arguments) {

@@ -189,7 +189,6 @@ class ConcurrentRecoveryOrderTest {
                 .toList();
         for (Backup backup : backups) {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(backup.jurisdiction());
-            operator.lostCustomers.clear();
             operator.start();
         }
         script.waitUntil(() -> Stream.of(backups)
@@ -267,7 +266,7 @@ class ConcurrentRecoveryOrderTest {
     private static void checkHintsAndReports(FaultScript script, int home) {
         for (int jurisdiction : List.of(EU, US, BR)) {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(jurisdiction);
-            assertThat(operator.lostCustomers)
+            assertThat(operator.listLostCustomers())
                     .as("lost in %s", Scenario.JURISDICTIONS.get(jurisdiction))
                     .isEmpty();
             assertThat(operator.listReports())

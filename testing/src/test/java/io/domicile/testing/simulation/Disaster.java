@@ -3,10 +3,12 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -122,7 +124,9 @@ final class Disaster {
             CustomerHeader header = tracker.getLatestHeader(jurisdiction);
             if (header != null
                     && header.getPlacement().getLost()
-                    && cluster.getRecoveryOperator(jurisdiction).lostCustomers.isEmpty()
+                    && cluster.getRecoveryOperator(jurisdiction)
+                            .listLostCustomers()
+                            .isEmpty()
                     && cluster.scenario.faults().isEmpty()) {
                 return customer + " is lost, and no shard has reported it";
             }
@@ -283,6 +287,11 @@ final class Disaster {
             if (header != null && cluster.monitor.getTracker(customer).hasIntactWitness()) {
                 witnessedCustomers.add(customer);
             }
+            cluster.monitor.getTracker(customer).getMoves().stream()
+                    .filter(move -> move.state == MoveState.MOVE_STATE_DONE)
+                    .reduce((_, later) -> later)
+                    .filter(move -> move.destination != jurisdiction && move.destination != TrackedMove.NOWHERE)
+                    .ifPresent(move -> operator.movesAbroad.add(new MoveId(customer.digest(), move.attempt)));
             if (header != null && header.getPlacement().getErased() && random.nextBoolean()) {
                 erasedCustomers.add(customer);
                 operator.erasedDigests.add(customer.digest());

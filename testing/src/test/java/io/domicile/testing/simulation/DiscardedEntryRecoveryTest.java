@@ -7,6 +7,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
@@ -181,9 +182,7 @@ class DiscardedEntryRecoveryTest {
     }
 
     private static List<String> listCustomersWithGaps(FaultScript script) {
-        return script.cluster.getRecoveryOperator(EU).listReports().stream()
-                .flatMap(report -> report.status().getRecovery().getCustomersWithGapsList().stream())
-                .toList();
+        return script.cluster.getRecoveryOperator(EU).listQuarantined(QuarantineReason.QUARANTINE_REASON_GAP);
     }
 
     private static void recoverFromDeposedLeader(

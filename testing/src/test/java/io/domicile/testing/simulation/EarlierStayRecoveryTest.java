@@ -33,9 +33,11 @@ class EarlierStayRecoveryTest {
             recoverConcurrently(script, EU, olderSnapshots, US, newerSnapshots);
 
             assertThat(getHint(script, EU)).isEqualTo("us");
-            assertThat(script.read(US, "key")).isEqualTo("new");
-            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers).isEmpty();
             assertThat(listUndoneMoves(script, US)).containsOnly(new MoveId(script.customer.digest(), 3).toString());
+            QuarantineSteps.releaseUndoneMove(script, US);
+            assertThat(script.read(US, "key")).isEqualTo("new");
+            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
+                    .isEmpty();
             script.waitForMoveReport(US, script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
@@ -59,6 +61,7 @@ class EarlierStayRecoveryTest {
             endNewerLoss.run();
 
             assertThat(getHint(script, US)).isEqualTo("eu");
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
@@ -71,6 +74,7 @@ class EarlierStayRecoveryTest {
             List<SimulatedDisk.Snapshot> olderSnapshots = takeSnapshots(script, BR);
             moveAndLoseArrival(script, BR);
             recoverFromSnapshots(script, EU, issuerSnapshots);
+            QuarantineSteps.releaseUndoneMove(script, EU);
             script.write(EU, "key", "new");
             List<SimulatedDisk.Snapshot> newerSnapshots = takeSnapshots(script, EU);
             List<SimulatedDisk.Snapshot> destinationSnapshots = takeSnapshots(script, US);
@@ -80,6 +84,7 @@ class EarlierStayRecoveryTest {
             recoverConcurrently(script, BR, olderSnapshots, EU, newerSnapshots);
 
             assertThat(getHint(script, US)).isEqualTo("eu");
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
@@ -98,8 +103,10 @@ class EarlierStayRecoveryTest {
             endIssuerLoss.run();
             endDestinationLoss.run();
 
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
-            assertThat(script.cluster.getRecoveryOperator(US).lostCustomers).isEmpty();
+            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+                    .isEmpty();
         });
     }
 
@@ -116,6 +123,7 @@ class EarlierStayRecoveryTest {
             endIssuerLoss.run();
             endDestinationLoss.run();
 
+            QuarantineSteps.releaseUndoneMove(script, EU);
             script.waitForMoveReport(EU, script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
 
             assertThat(script.call(EU, script.createGet("key")).getFailure().getHintEpoch())
@@ -137,7 +145,7 @@ class EarlierStayRecoveryTest {
             endIssuerLoss.run();
             endDestinationLoss.run();
 
-            assertThat(script.cluster.getRecoveryOperator(US).lostCustomers)
+            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
                     .containsOnly(new MoveId(script.customer.digest(), 1).toString());
         });
     }

@@ -157,10 +157,12 @@ class ErasureAfterRecoveryTest {
             script.recoverJurisdiction(EU, endSourceLoss);
             endDestinationLoss.run();
 
+            assertThat(LostArrivalRecoveryTest.listUndoneMoves(script, EU))
+                    .isEqualTo(isLost ? List.of(moveId.toString()) : List.of());
+            if (isLost) {
+                QuarantineSteps.releaseUndoneMove(script, EU);
+            }
             assertThat(script.read(EU, "key")).isEqualTo("old");
-            assertThat(operator.listReports())
-                    .flatMap(report -> report.status().getRecovery().getUndoneMovesList())
-                    .hasSameElementsAs(isLost ? List.of(moveId.toString()) : List.of());
         });
     }
 

@@ -14,13 +14,13 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The issuer is recovered when no disk shows the customer, and a later recovery uses a copy that has it. */
 class ForgottenCreationRecoveryTest {
@@ -65,8 +65,10 @@ class ForgottenCreationRecoveryTest {
 
             checkIdIsInUse(script);
             assertThat(getHint(script, EU)).isEqualTo("us");
-            assertThat(script.cluster.getRecoveryOperator(US).lostCustomers).hasSize(1);
+            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+                    .hasSize(1);
             recoverBackups(script, newer.get(BR));
+            QuarantineSteps.releaseUndoneMove(script, BR);
             assertThat(script.read(BR, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("br");
         });
@@ -92,7 +94,8 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(EU));
 
             checkIdIsInUse(script);
-            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers).hasSize(1);
+            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
+                    .hasSize(1);
             assertThat(script.call(BR, script.createGet("key")).getFailure().getHintEpoch())
                     .as("epoch in br, which cannot be the issuer and needs no header")
                     .isZero();
@@ -107,7 +110,8 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, older.get(US));
 
             checkIdIsInUse(script);
-            assertThat(script.cluster.getRecoveryOperator(US).lostCustomers).hasSize(1);
+            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+                    .hasSize(1);
             checkErasureFinishes(script, US);
         });
     }
@@ -149,6 +153,7 @@ class ForgottenCreationRecoveryTest {
 
             recoverBackups(script, older.get(EU), oldest.get(US));
 
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
         });
@@ -163,6 +168,7 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(US));
 
             assertThat(getHint(script, US)).isEqualTo("eu");
+            QuarantineSteps.eraseDuplicate(script, US, "old");
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             assertThat(script.read(US, "key")).isEqualTo("new");
         });
@@ -263,9 +269,6 @@ class ForgottenCreationRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An erasure does not say which creation it follows",
-            withExceptions = KnownBugException.class)
     void newCustomerWithSameIdSurvivesConcurrentRecoveryOfErasure() {
         runScript((script, older) -> {
             checkErasureFinishes(script, US);
@@ -274,9 +277,7 @@ class ForgottenCreationRecoveryTest {
 
             recoverBackups(script, takeBackups(script).get(EU), newer.get(BR));
 
-            KnownBugException.throwIf(
-                    RegionRecoveryTest.getFailureCode(script, EU) == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
-                    "the recovery has erased the new customer");
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
@@ -300,7 +301,7 @@ class ForgottenCreationRecoveryTest {
     }
 
     /** Runs {@code steps} with a customer that has moved from eu to us, and the backups from before its creation. */
-    private static void runScript(BiConsumer<FaultScript, List<Backup>> steps) {
+    static void runScript(BiConsumer<FaultScript, List<Backup>> steps) {
         FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), ShardSettings.DEFAULT, script -> {
             List<Backup> older = takeBackups(script);
             createCustomer(script, "old");
@@ -309,13 +310,13 @@ class ForgottenCreationRecoveryTest {
         });
     }
 
-    private static void createCustomer(FaultScript script, String value) {
+    static void createCustomer(FaultScript script, String value) {
         assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
         script.write(EU, "key", value);
     }
 
     /** Recovers all jurisdictions from {@code older}, and returns the backups of the state that this replaces. */
-    private static List<Backup> replaceHistory(FaultScript script, List<Backup> older) {
+    static List<Backup> replaceHistory(FaultScript script, List<Backup> older) {
         List<Backup> newer = takeBackups(script);
         recoverBackups(script, older.toArray(Backup[]::new));
         return newer;

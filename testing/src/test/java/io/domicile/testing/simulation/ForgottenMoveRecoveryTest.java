@@ -81,9 +81,11 @@ class ForgottenMoveRecoveryTest {
 
             recoverBackups(script, oldest.get(EU), newer.get(US));
 
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
-            assertThat(script.cluster.getRecoveryOperator(US).lostCustomers).isEmpty();
+            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+                    .isEmpty();
         });
     }
 
@@ -108,7 +110,8 @@ class ForgottenMoveRecoveryTest {
             script.recoverJurisdiction(US, endSourceLoss);
             endDestinationLoss.run();
 
-            assertThat(script.cluster.getRecoveryOperator(BR).lostCustomers).isEmpty();
+            assertThat(script.cluster.getRecoveryOperator(BR).listLostCustomers())
+                    .isEmpty();
             assertThat(getHint(script, BR)).isEqualTo("eu");
             assertThat(getHint(script, US)).isEqualTo("eu");
             assertThat(script.read(EU, "key")).isEqualTo("old");
@@ -191,7 +194,7 @@ class ForgottenMoveRecoveryTest {
     private static void checkLoss(FaultScript script, int home, String expectedEntry) {
         assertThat(getFailureCode(script, home)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
         assertThat(getHint(script, home == EU ? US : EU)).isEqualTo(Scenario.JURISDICTIONS.get(home));
-        assertThat(script.cluster.getRecoveryOperator(home).lostCustomers).containsOnly(expectedEntry);
+        assertThat(script.cluster.getRecoveryOperator(home).listLostCustomers()).containsOnly(expectedEntry);
         checkErasureFinishes(script, home);
     }
 

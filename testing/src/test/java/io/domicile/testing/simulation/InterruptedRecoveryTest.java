@@ -33,7 +33,7 @@ class InterruptedRecoveryTest {
             Runnable endLoss = restoreSnapshots(script, US, snapshots, true);
             RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
             operator.start();
-            script.waitUntil(() -> !operator.lostCustomers.isEmpty());
+            script.waitUntil(() -> !operator.listLostCustomers().isEmpty());
             script.runForMillis(3_000);
             assertThat(script.cluster.listNodes(US).stream().flatMap(node -> script.listGroups(node).stream()))
                     .filteredOn(GroupStatus::getReconciling)
@@ -46,9 +46,7 @@ class InterruptedRecoveryTest {
             stoppedNodes.forEach(SimulatedNode::release);
             script.recoverJurisdiction(US, endLoss);
 
-            assertThat(operator.listReports())
-                    .flatMap(report -> report.status().getRecovery().getLostCustomersList())
-                    .containsOnly(new MoveId(script.customer.digest(), 1).toString());
+            assertThat(operator.listLostCustomers()).containsOnly(new MoveId(script.customer.digest(), 1).toString());
         });
     }
 
@@ -65,7 +63,7 @@ class InterruptedRecoveryTest {
                     && operator.listReports().size() >= Topology.REGION_COUNT);
             List<SimulatedDisk.Snapshot> newerSnapshots = takeSnapshots(script, US);
             script.recoverJurisdiction(US, endLoss);
-            assertThat(operator.lostCustomers).hasSize(1);
+            assertThat(operator.listLostCustomers()).hasSize(1);
             // Every recovery lists a customer who is still lost.
             ForgottenMoveRecoveryTest.checkErasureFinishes(script, US);
 
@@ -80,9 +78,8 @@ class InterruptedRecoveryTest {
             script.recoverJurisdiction(US, endLaterLoss);
 
             assertThat(operator.listReports())
-                    .allMatch(report -> report.status().getRecovery().getIncarnation() == 2)
-                    .flatMap(report -> report.status().getRecovery().getLostCustomersList())
-                    .isEmpty();
+                    .allMatch(report -> report.status().getRecovery().getIncarnation() == 2);
+            assertThat(operator.listLostCustomers()).isEmpty();
         });
     }
 }

@@ -19,6 +19,8 @@ final class InvariantViolation extends AssertionError {
         RECOVERY,
         /** A restored customer is served only with all records of one restore. */
         RESTORE,
+        /** A quarantined customer is not served, does not move and keeps its records. No quarantine is needless. */
+        QUARANTINE,
         LIVENESS,
         HISTORY
     }

@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
@@ -96,24 +97,43 @@ final class LivenessChecker {
         expectFromEveryClient(false);
     }
 
-    /** Exports each customer whom a recovery has left with a gap, and restores it from that export, as an operator would. */
-    void restoreCustomersWithGaps() {
+    /** Exports each quarantined resident, and releases it, or restores it from that export, as an operator would. */
+    void decideQuarantinedCustomers() {
         for (Customer customer : customers) {
-            PlacementTracker tracker = cluster.monitor.getTracker(customer);
-            int owner = tracker.getOwner();
-            CustomerHeader header = owner == TrackedMove.NOWHERE ? null : tracker.getLatestHeader(owner);
-            if (header != null && header.getPlacement().getHasGap()) {
-                Request.Builder export = createFullScan(customer).get().toBuilder();
-                export.getScanBuilder().setAllowsGap(true);
-                expectResponse(
-                        cluster.listClients(owner).getFirst(),
-                        customer,
-                        RecoveredHistory.createRestore(customer, awaitRecords(customer, export.build())),
-                        _ -> !tracker.getLatestHeader(owner).getPlacement().getHasGap());
-                awaitExpectations();
-                cluster.environment.addCount("gaps_restored", 1);
+            int owner = cluster.monitor.getTracker(customer).getOwner();
+            CustomerHeader header = owner == TrackedMove.NOWHERE
+                    ? null
+                    : cluster.monitor.getTracker(customer).getLatestHeader(owner);
+            if (header != null && Quarantine.isQuarantined(header.getPlacement())) {
+                decideCustomer(customer, owner, header.getPlacement().getHasGap());
+                cluster.environment.addCount(
+                        "decided_" + Quarantine.getName(Quarantine.getReason(header.getPlacement())), 1);
             }
         }
+    }
+
+    private void decideCustomer(Customer customer, int owner, boolean hasGap) {
+        SimulatedClient client = cluster.listClients(owner).getFirst();
+        for (Request request :
+                List.of(createFullScan(customer).get(), QuarantineSteps.createMoveAbroad(customer, owner))) {
+            expectResponse(
+                    client,
+                    customer,
+                    request,
+                    response -> hasFailure(response, FailureCode.FAILURE_CODE_RECORDS_DAMAGED));
+        }
+        List<StoredRecord> exported = awaitRecords(customer, QuarantineSteps.createExport(customer, false));
+        PlacementTracker tracker = cluster.monitor.getTracker(customer);
+        expectResponse(
+                client,
+                customer,
+                hasGap ? RecoveredHistory.createRestore(customer, exported) : QuarantineSteps.createRelease(customer),
+                _ -> !Quarantine.isQuarantined(tracker.getLatestHeader(owner).getPlacement()));
+        awaitExpectations();
+        Environment.require(
+                hasGap || awaitRecords(customer).equals(exported),
+                Invariant.QUARANTINE,
+                () -> "the release of " + customer + " has changed its records");
     }
 
     /** Returns all records of a resident customer, as a client reads them. */

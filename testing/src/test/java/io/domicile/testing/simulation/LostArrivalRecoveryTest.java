@@ -12,6 +12,7 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ class LostArrivalRecoveryTest {
             recoverFromSnapshots(script, EU, snapshots);
 
             assertThat(listUndoneMoves(script, EU)).containsOnly(moveId.toString());
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
@@ -62,6 +64,7 @@ class LostArrivalRecoveryTest {
             recoverFromSnapshots(script, US, destinationSnapshots);
 
             assertThat(getHint(script, US)).isEqualTo("eu");
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
@@ -82,6 +85,7 @@ class LostArrivalRecoveryTest {
             script.runForMillis(10_000);
             endNewerLoss.run();
 
+            QuarantineSteps.releaseUndoneMove(script, BR);
             assertThat(script.read(BR, "key")).isEqualTo("new");
             assertThat(getHint(script, US)).isEqualTo("br");
             assertThat(getHint(script, EU)).isIn("us", "br");
@@ -94,9 +98,11 @@ class LostArrivalRecoveryTest {
             recoverDuringUnfinishedMove(script);
 
             assertThat(getHint(script, US)).isEqualTo("eu");
-            assertThat(script.read(EU, "key")).isEqualTo("old");
-            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers).isEmpty();
             assertThat(listUndoneMoves(script, EU)).containsOnly(new MoveId(script.customer.digest(), 2).toString());
+            QuarantineSteps.releaseUndoneMove(script, EU);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
+                    .isEmpty();
             checkErasureWaitsFor(script, EU, script.getNode(BR, 2)::release);
         });
     }
@@ -124,6 +130,7 @@ class LostArrivalRecoveryTest {
             endIssuerLoss.run();
 
             assertThat(getHint(script, US)).isEqualTo("eu");
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
@@ -159,6 +166,7 @@ class LostArrivalRecoveryTest {
             endDestinationLoss.run();
 
             assertThat(script.sumCounters(US, "gaps_repaired")).isPositive();
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
         });
@@ -180,6 +188,7 @@ class LostArrivalRecoveryTest {
 
             recoverFromSnapshots(script, BR, claimantSnapshots);
 
+            QuarantineSteps.releaseUndoneMove(script, BR);
             assertThat(script.read(BR, "key")).isEqualTo("new");
             checkErasureWaitsFor(script, BR, () -> {
                 lostDevice.retired = true;
@@ -348,9 +357,9 @@ class LostArrivalRecoveryTest {
     }
 
     static List<String> listUndoneMoves(FaultScript script, int jurisdiction) {
-        return script.cluster.getRecoveryOperator(jurisdiction).listReports().stream()
-                .flatMap(report -> report.status().getRecovery().getUndoneMovesList().stream())
-                .toList();
+        return script.cluster
+                .getRecoveryOperator(jurisdiction)
+                .listQuarantined(QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE);
     }
 
     static String getHint(FaultScript script, int jurisdiction) {

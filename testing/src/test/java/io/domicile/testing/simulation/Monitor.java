@@ -40,6 +40,7 @@ final class Monitor {
     final LeaderChecker leaders = new LeaderChecker();
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
     final GapChecker gaps = new GapChecker();
+    final QuarantineChecker quarantine;
     /** The customers that a scripted test creates in bulk. They have no markers and no trackers. */
     final Set<Digest> unmarkedDigests = new HashSet<>();
 
@@ -62,6 +63,8 @@ final class Monitor {
             trackersByDigest.put(customer.digest(), trackers.getLast());
         }
         residency = new ResidencyChecker(environment, customers, trackers, devices);
+        quarantine = new QuarantineChecker(environment);
+        responseListeners.add(quarantine::checkResponse);
         receipts = new ReceiptChecker(devices);
         moveListeners.addAll(List.of(residency, receipts));
     }
@@ -86,7 +89,11 @@ final class Monitor {
         jurisdictionsWithGaps.add(jurisdiction);
         leaders.forgetTerms(jurisdiction);
         trackers.forEach(tracker -> tracker.beginLoss(jurisdiction));
-        return () -> trackers.forEach(tracker -> tracker.endLoss(jurisdiction));
+        quarantine.beginLoss(jurisdiction);
+        return () -> {
+            quarantine.endLoss(jurisdiction);
+            trackers.forEach(tracker -> tracker.endLoss(jurisdiction));
+        };
     }
 
     /** Returns the calls of the customers whose histories no loss has touched. */
@@ -137,6 +144,7 @@ final class Monitor {
                     () -> shardName + " has " + residence + " for digest " + digest + ", which has no customer");
         } else if (!digest.isCatalog() && !unmarkedDigests.contains(digest)) {
             recoveredHistory.observeHeader(machine, digest, header);
+            quarantine.observeHeader(machine, digest, header);
             gaps.observeHeader(machine.jurisdiction, digest, header);
             trackersByDigest.get(digest).observeHeader(machine, shardName, header);
         }

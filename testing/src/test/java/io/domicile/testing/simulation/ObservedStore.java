@@ -9,10 +9,12 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -216,6 +218,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         return delegate.listCustomers(first, last, limit);
+    }
+
+    @Override
+    public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
+        return delegate.getQuarantinedCustomers();
     }
 
     @Override

@@ -172,6 +172,11 @@ enum PlantedBug {
             "tryReconcileCustomer(digest, List.of(),",
             Invariant.ONE_HOME),
     RECOVERY_OMITS_ORIGINAL_OF_COPY("core.recovery.LostDisks", "!mayBeCopy &&", "", Invariant.RECEIPT),
+    QUARANTINE_DESPITE_PROOF(
+            "core.recovery.RestoredCopy",
+            "Floors.continuesAttempt(local.attempt(), attempt)",
+            "false",
+            Invariant.QUARANTINE),
     RECOVERY_REPEATS_VERSIONS(
             "core.runtime.Floors",
             "header.setVersion(Math.max(header.getVersion(), version));",

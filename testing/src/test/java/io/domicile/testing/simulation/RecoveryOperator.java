@@ -7,10 +7,12 @@ import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
@@ -19,7 +21,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +39,6 @@ final class RecoveryOperator {
 
     final List<Digest> foreignErasedDigests = new ArrayList<>();
     final List<MoveId> movesAbroad = new ArrayList<>();
-    final TreeSet<String> lostCustomers = new TreeSet<>();
 
     private final Cluster cluster;
     private final int jurisdiction;
@@ -88,7 +88,6 @@ final class RecoveryOperator {
     /** Interrupts the run. The next poll starts another one, which knows nothing of it. */
     void interruptRun() {
         procedure = null;
-        lostCustomers.clear();
     }
 
     void stop() {
@@ -123,6 +122,19 @@ final class RecoveryOperator {
                         .map(shard -> new RecoveryProcedure.Report(
                                 node.nodeId, node.machine.name, node.machine.region, shard.getStatus())))
                 .toList();
+    }
+
+    /** Names the customers that are quarantined for {@code reason}, as {@code region recover} does. */
+    List<String> listQuarantined(QuarantineReason reason) {
+        return Quarantine.listNames(
+                listReports().stream()
+                        .flatMap(report -> report.status().getQuarantinedCustomersList().stream())
+                        .toList(),
+                reason);
+    }
+
+    List<String> listLostCustomers() {
+        return listQuarantined(QuarantineReason.QUARANTINE_REASON_LOST);
     }
 
     /** Hands {@code order} to the node's shards, each after its own delay. */
@@ -263,8 +275,6 @@ final class RecoveryOperator {
         nodes.forEach(node -> topology = topology.withJurisdiction(
                 node.getDevice().topology.jurisdictions().get(jurisdiction)));
         List<RecoveryProcedure.Report> reports = listReports();
-        reports.forEach(
-                report -> lostCustomers.addAll(report.status().getRecovery().getLostCustomersList()));
         boolean isReconciling = reports.stream()
                 .flatMap(report -> report.status().getGroupsList().stream())
                 .anyMatch(GroupStatus::getReconciling);

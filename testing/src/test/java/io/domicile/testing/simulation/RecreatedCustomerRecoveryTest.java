@@ -15,46 +15,41 @@ import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A customer is created after a recovery, and a later recovery finds an erasure of its id abroad, but no move. */
 class RecreatedCustomerRecoveryTest {
     @Test
-    @ExpectedToFail(
-            value = "An erasure does not say which creation it follows",
-            withExceptions = KnownBugException.class)
     void keepsCustomerWhoseIdHasNoticeOfEarlierErasure() {
         runScript((script, _) -> {
             sendErasureNotice(script);
 
             recoverBackups(script, takeBackups(script).get(EU));
 
-            KnownBugException.throwIf(
-                    getFailureCode(script, EU) == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
-                    "the recovery has erased the new customer");
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
             assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
 
     @Test
-    void repeatsLaterErasureThatOnlyNoticeShows() {
-        runScript((script, _) -> checkLaterErasureIsRepeated(script));
+    void quarantinesLaterErasureThatOnlyNoticeShows() {
+        runScript((script, _) -> checkLaterErasureIsNotServed(script));
     }
 
     @Test
-    void repeatsLaterErasureOfIdThatHasEarlierNotice() {
+    void quarantinesLaterErasureOfIdThatHasEarlierNotice() {
         runScript((script, _) -> {
             sendErasureNotice(script);
-            checkLaterErasureIsRepeated(script);
+            checkLaterErasureIsNotServed(script);
         });
     }
 
     @Test
-    void repeatsErasureThatRecoveryWithLowerIncarnationHasStored() {
+    void quarantinesErasureThatRecoveryWithLowerIncarnationHasStored() {
         runScript((script, older) -> {
             for (int index = 0; index < 3; index++) {
                 recoverBackups(script, takeBackups(script).get(EU));
@@ -68,18 +63,24 @@ class RecreatedCustomerRecoveryTest {
 
             recoverBackups(script, newer);
 
-            assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+            eraseQuarantinedCustomer(script);
         });
     }
 
-    private static void checkLaterErasureIsRepeated(FaultScript script) {
+    private static void eraseQuarantinedCustomer(FaultScript script) {
+        QuarantineSteps.checkQuarantine(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+        checkErasureFinishes(script, EU);
+        assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+    }
+
+    private static void checkLaterErasureIsNotServed(FaultScript script) {
         List<Backup> newer = takeBackups(script);
         script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         checkErasureFinishes(script, US);
 
         recoverBackups(script, newer.get(EU), newer.get(US));
 
-        assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        eraseQuarantinedCustomer(script);
     }
 
     /** Leaves br in the state in which version 0.2.0 let eu create an id again. This version refuses that creation. */

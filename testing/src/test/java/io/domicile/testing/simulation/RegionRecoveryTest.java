@@ -181,7 +181,7 @@ class RegionRecoveryTest {
 
             script.recoverJurisdiction(EU, restoreSnapshots(script, snapshots, true));
 
-            assertThat(script.cluster.getRecoveryOperator(EU).lostCustomers)
+            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
                     .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
             assertThat(script.call(EU, script.createGet("key")).getFailure().getDetail())
                     .contains("records were lost");
@@ -229,6 +229,7 @@ class RegionRecoveryTest {
         FaultScript.run(script -> {
             loseUnfinishedMoveAtBothEnds(script, sourceKnowsMove, () -> {});
 
+            QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             script.waitForMoveReport(US, startErasure(script, US), MoveState.MOVE_STATE_DONE);
@@ -252,7 +253,8 @@ class RegionRecoveryTest {
         RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
         operator.start();
         script.runForMillis(OBSERVATION_MILLIS);
-        assertThat(operator.lostCustomers).containsExactly(new MoveId(script.customer.digest(), attempt).toString());
+        assertThat(operator.listLostCustomers())
+                .containsExactly(new MoveId(script.customer.digest(), attempt).toString());
         betweenRecoveries.run();
         Runnable endSourceLoss = restoreSnapshots(script, snapshots, true);
         script.getNode(EU, 2).release();

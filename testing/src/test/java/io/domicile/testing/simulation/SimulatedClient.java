@@ -156,6 +156,7 @@ final class SimulatedClient implements ClientNetwork {
 
     /** Makes a call, for the shard {@code target} or, if that is null, for a customer. */
     void submit(Request request, ShardAddress target, Consumer<Response> callback) {
+        cluster.monitor.quarantine.observeCall(machine.jurisdiction, request);
         execute(() -> core.submit(new Call(request, target) {
             @Override
             protected void complete(ResponseView view) {

@@ -144,7 +144,7 @@ final class Simulation {
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
     private void runAfterRecovery(Cluster cluster, Workload workload, FaultInjector faults, LivenessChecker liveness) {
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: a new history after the recovery");
-        liveness.restoreCustomersWithGaps();
+        liveness.decideQuarantinedCustomers();
         faults.expireAttempts();
         for (Customer customer : cluster.monitor.customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);

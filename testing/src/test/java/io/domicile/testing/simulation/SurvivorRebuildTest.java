@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
@@ -191,7 +193,12 @@ class SurvivorRebuildTest {
                     .map(node -> script.getCounter(node, "gaps_repaired"))
                     .containsExactlyInAnyOrder(0L, 0L, 1L);
             assertThat(nodes)
-                    .map(node -> node.findShard(0).getStatus().getRecovery().getCustomersWithGapsList())
+                    .map(node -> Quarantine.listNames(
+                            List.copyOf(node.findShard(0)
+                                    .store
+                                    .getQuarantinedCustomers()
+                                    .values()),
+                            QuarantineReason.QUARANTINE_REASON_GAP))
                     .allSatisfy(digests -> assertThat(digests)
                             .containsExactly(script.customer.digest().toString()));
             nodes.forEach(node -> node.crash(true));

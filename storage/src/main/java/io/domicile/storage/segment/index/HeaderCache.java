@@ -1,14 +1,20 @@
 package io.domicile.storage.segment.index;
 
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +31,9 @@ public final class HeaderCache {
 
     /** The charged size of each placement that is not shared, oldest first. */
     private final SequencedMap<Customer, Integer> evictionQueue = new LinkedHashMap<>();
+
+    /** Never evicted. */
+    private final NavigableMap<Digest, QuarantinedCustomer> quarantinedCustomers = new TreeMap<>();
 
     /** Placements may take {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
     private final long capacityBytes;
@@ -57,7 +66,12 @@ public final class HeaderCache {
         return customerCount;
     }
 
+    public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
+        return Collections.unmodifiableNavigableMap(quarantinedCustomers);
+    }
+
     public void removeHeader(Customer customer) {
+        quarantinedCustomers.remove(customer.getDigest());
         customer.setPresent(false);
         customerCount--;
     }
@@ -65,6 +79,7 @@ public final class HeaderCache {
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. Its placement shares no array. */
     public void putHeader(Customer customer, HeaderView header) {
         if (!customer.isPresent()) {
+            indexQuarantine(customer, header.getPlacement());
             customer.setPresent(true);
             customerCount++;
         }
@@ -78,7 +93,17 @@ public final class HeaderCache {
         customer.setHasUnfinishedMoves(header.hasUnfinishedMoves());
         customer.setHasPlacement(header.hasPlacement());
         if (!Objects.equals(header.getPlacement(), customer.placement)) {
+            indexQuarantine(customer, header.getPlacement());
             putPlacement(customer, header.getPlacement());
+        }
+    }
+
+    private void indexQuarantine(Customer customer, Placement placement) {
+        if (Quarantine.isQuarantined(placement)) {
+            quarantinedCustomers.put(
+                    customer.getDigest(), Quarantine.describeCustomer(customer.getDigest(), placement));
+        } else if (!quarantinedCustomers.isEmpty()) {
+            quarantinedCustomers.remove(customer.getDigest());
         }
     }
 

@@ -1,0 +1,92 @@
+package io.domicile.core.request;
+
+import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which requests a quarantined customer accepts, and evaluates those that end a quarantine. */
+final class QuarantineCommands {
+    /** With these, the customer is resident at its only home, and its records are a state that has existed. */
+    private static final Set<QuarantineReason> RELEASABLE_REASONS = Set.of(
+            QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE,
+            QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY,
+            QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+
+    private QuarantineCommands() {}
+
+    /** Returns whether a quarantined resident accepts {@code request}. */
+    static boolean acceptsRequest(Placement placement, Request request) {
+        return !Requests.needsIntactRecords(request)
+                || request.hasReleaseCustomer()
+                || (request.getScan().getAllowsGap()
+                        && !Quarantine.getReasons(placement)
+                                .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
+    }
+
+    /** Makes {@code change} remove the mark and returns null, or returns the refusal. It never changes the residence. */
+    static Response.@Nullable Builder tryRelease(Placement placement, Change.Builder change) {
+        if (!Quarantine.isQuarantined(placement)) {
+            return Failures.create(FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer is not quarantined");
+        }
+        if (!RELEASABLE_REASONS.containsAll(Quarantine.getReasons(placement))) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                    "the customer cannot be released, because it is " + describeMark(placement));
+        }
+        change.getHeaderBuilder()
+                .setPlacement(placement.toBuilder().clearQuarantineReasons().setEpoch(placement.getEpoch() + 1));
+        return null;
+    }
+
+    /** Makes {@code change} erase the records of a duplicate. The new generation also fences the moves that were aborted meanwhile. */
+    static Change.Builder eraseDuplicate(Placement placement, Change.Builder change) {
+        change.setClear(true)
+                .getHeaderBuilder()
+                .setGeneration(Math.max(change.getHeader().getGeneration(), placement.getAttempt()) + 1)
+                .setPlacement(Quarantine.clearMark(placement.toBuilder()));
+        return change;
+    }
+
+    /** Names every reason, from the highest one on, with the commands that end it. */
+    static String describeMark(Placement placement) {
+        return List.copyOf(Quarantine.getReasons(placement)).reversed().stream()
+                .map(QuarantineCommands::describeReason)
+                .collect(Collectors.joining("; it is also "));
+    }
+
+    static String describeReason(QuarantineReason reason) {
+        String explanation = switch (reason) {
+            case QUARANTINE_REASON_GAP ->
+                "a recovery lost earlier writes and kept later ones; an operator must run"
+                        + " 'export --include-gaps', correct the records, and run 'customer restore'";
+            case QUARANTINE_REASON_UNDONE_MOVE ->
+                "it had left this jurisdiction, and its destination has lost it; an operator must run"
+                        + " 'customer release' and move it again, or 'customer erase'";
+            case QUARANTINE_REASON_UNPROVEN_COPY ->
+                "the restored records may be those of an earlier customer with this id; an operator must run"
+                        + " 'customer release', 'customer restore' or 'customer erase'";
+            case QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
+                "this or another customer with its id was erased; an operator must run"
+                        + " 'customer erase' or 'customer release'";
+            case QUARANTINE_REASON_UNFINISHED_RESTORE ->
+                "a restore is unfinished; an operator must run 'customer restore' to its end, or 'customer erase'";
+            case QUARANTINE_REASON_DAMAGED ->
+                "its records are damaged on every replica; an operator must run 'customer restore' or 'customer erase'";
+            case QUARANTINE_REASON_DUPLICATE_ID ->
+                "they may belong to another customer with this id; an operator must run"
+                        + " 'export --duplicate' and 'customer erase-duplicate'";
+            case QUARANTINE_REASON_LOST, QUARANTINE_REASON_NONE, UNRECOGNIZED ->
+                "an operator must run 'customer erase'";
+        };
+        return "quarantined as " + Quarantine.getName(reason) + ": " + explanation;
+    }
+}
