@@ -92,6 +92,7 @@ abstract class UpgradeIT {
 
         List<String> distrustWarnings = listDistrustWarnings();
         CLUSTER.setCommandLine(CommandResult::runInProcess);
+        assertWrongSecretIsRefused();
         assertEuServesWithTwoRegions();
         CLUSTER.startAllNodes();
         assertMoveFinishes(copyingMoveId, "eu:copying", "eu", "br-1");
@@ -267,6 +268,18 @@ abstract class UpgradeIT {
         }
         assertThat(expectedPlacements.get("eu:pinned").required("pinned").asBoolean())
                 .isTrue();
+    }
+
+    /** No other node runs, so only the stored customers can reveal it. */
+    private void assertWrongSecretIsRefused() throws IOException {
+        Path secretFile = getDataDirectory("eu-1").resolveSibling("cluster.secret");
+        String secret = Files.readString(secretFile);
+        Files.writeString(secretFile, "cd".repeat(32));
+
+        assertThat(CLUSTER.runCommand("local", "restart", "eu-1").stderr())
+                .contains("the stored customers were created with another one");
+
+        Files.writeString(secretFile, secret);
     }
 
     /** Two replicas serve without the third only if neither distrusts its data directory. */
