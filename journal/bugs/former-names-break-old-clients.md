@@ -13,4 +13,5 @@
 
 **Tests.** `FormerRegionNamesTest`.
 
-**Cost.** The new field `accepts_former_names` of `Hello` and `TopologyQuery`, and the header `Domicile-Accept-Former-Names`.
+**Removed in 0.4.0.** The field `accepts_former_names` of `Hello` and `TopologyQuery`, and the header `Domicile-Accept-Former-Names`,
+served only clients of 0.2.0. Nodes now always send the names, which clients of 0.3.0 read.

@@ -76,11 +76,9 @@ final class OperatorCommands {
                     < request.getGetTopology().getMinVersion()) {
                 return Response.newBuilder().setTopologyJson("");
             }
-            Topology topology = request.getGetTopology().getAcceptsFormerNames()
-                    ? localShard.getTopology()
-                    : localShard.getTopology().withoutFormerNames();
             return Response.newBuilder()
-                    .setTopologyJson(MAPPER.valueToTree(topology).toString());
+                    .setTopologyJson(
+                            MAPPER.valueToTree(localShard.getTopology()).toString());
         }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();

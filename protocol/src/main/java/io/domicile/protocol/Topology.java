@@ -204,18 +204,6 @@ public record Topology(
         return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
     }
 
-    /** Returns this topology without the former names of its regions. */
-    public Topology withoutFormerNames() {
-        List<Jurisdiction> maps = new ArrayList<>();
-        for (Jurisdiction map : jurisdictions) {
-            List<Region> regions = map.regions().stream()
-                    .map(region -> new Region(region.name(), region.nodes()))
-                    .toList();
-            maps.add(new Jurisdiction(map.name(), regions, map.version(), map.replicas(), map.revokedUsers()));
-        }
-        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
-    }
-
     @JsonIgnore
     public int getCatalogPartition() {
         return partitionCount;

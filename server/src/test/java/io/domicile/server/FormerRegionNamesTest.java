@@ -5,16 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TopologyQuery;
-import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FormerRegionNamesTest extends ClusterFixture {
-    /** A client of version 0.2.0 does not ask, and refuses a topology with an unknown field. */
     @Test
-    void sendsFormerNamesOnlyToClientsThatAcceptThem() throws IOException, InterruptedException {
+    void sendsFormerNamesOnBothPorts() throws IOException, InterruptedException {
         List<Topology.Region> regions =
                 new ArrayList<>(nodes.getTopology().jurisdictions().getLast().regions());
         regions.set(0, new Topology.Region("us-1", regions.getFirst().nodes(), List.of("us-old")));
@@ -30,20 +28,12 @@ class FormerRegionNamesTest extends ClusterFixture {
             assertThat(List.of(
                             connection.getWelcome().getTopologyJson(),
                             connection.sendRequest(query).getTopologyJson()))
-                    .allSatisfy(json -> assertThat(json).contains("us-1").doesNotContain("former_names"));
-
-            query.getGetTopologyBuilder().setAcceptsFormerNames(true);
-            assertThat(connection.sendRequest(query).getTopologyJson()).contains("us-old");
+                    .allSatisfy(json -> assertThat(json).contains("us-old"));
         }
         assertThat(nodes.openClient("eu-app").getTopology()).isEqualTo(topology);
 
         for (String body : List.of("{\"action\":\"ReadMap\"}", "{\"action\":\"InspectNode\",\"node\":\"eu-1-0\"}")) {
             assertThat(nodes.sendRequest("eu-admin", "POST", "/v1/admin", body).body())
-                    .contains("us-1")
-                    .doesNotContain("former_names");
-            assertThat(nodes.sendRequest(
-                                    "eu-admin", "POST", "/v1/admin", body, AdminRequest.FORMER_NAMES_HEADER, "true")
-                            .body())
                     .contains("us-old");
         }
     }

@@ -206,9 +206,7 @@ public final class Acceptor {
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
                 ? startWelcome(hello)
-                        .setTopologyJson(MAPPER.valueToTree(
-                                        hello.getAcceptsFormerNames() ? topology : topology.withoutFormerNames())
-                                .toString())
+                        .setTopologyJson(MAPPER.valueToTree(topology).toString())
                         .setClusterSecret(clusterSecret)
                         .build()
                 : startWelcome(hello).build();

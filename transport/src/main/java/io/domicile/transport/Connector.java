@@ -175,7 +175,7 @@ public final class Connector {
 
     private Future<ClusterDescription> requestDescription(EventLoop loop, String host, int port) {
         Handshake<ClusterDescription> handshake =
-                new Handshake<>(loop, createHello().setAcceptsFormerNames(true).build(), null) {
+                new Handshake<>(loop, createHello().build(), null) {
                     @Override
                     ClusterDescription finishHandshake(Connection connection, Welcome welcome) throws IOException {
                         ClusterDescription description = new ClusterDescription(welcome);

@@ -2,7 +2,6 @@ package io.domicile.cli.connection;
 
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
-import io.domicile.server.admin.AdminRequest;
 import io.domicile.transport.Dialer;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.TlsContexts;
@@ -55,7 +54,6 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
                 Unpooled.wrappedBuffer(body));
         request.headers()
                 .set("Host", NetUtil.toSocketAddressString(node.host(), node.httpPort()))
-                .set(AdminRequest.FORMER_NAMES_HEADER, true)
                 .setInt("Content-Length", body.length);
         HttpCall call = new HttpCall(tls, request, onSend);
         Dialer.dialHost(loop, node.host(), node.httpPort(), call::initChannel).addListener(dialing -> {

@@ -34,9 +34,7 @@ final class TopologyFetcher {
         private Fetch(ShardAddress target, long minVersion) {
             super(
                     Request.newBuilder()
-                            .setGetTopology(TopologyQuery.newBuilder()
-                                    .setMinVersion(minVersion)
-                                    .setAcceptsFormerNames(true))
+                            .setGetTopology(TopologyQuery.newBuilder().setMinVersion(minVersion))
                             .build(),
                     target);
         }

@@ -23,18 +23,6 @@ import java.util.Map;
     @Type(AdminRequest.ReadHistory.class)
 })
 public sealed interface AdminRequest {
-    /** Without this header, a result omits the regions' former names, which the command line of 0.2.0 refuses. */
-    String FORMER_NAMES_HEADER = "Domicile-Accept-Former-Names";
-
-    static Object removeFormerNames(Object result) {
-        return switch (result) {
-            case Topology topology -> topology.withoutFormerNames();
-            case NodeProgress progress ->
-                new NodeProgress(progress.topology().withoutFormerNames(), progress.waitingFor());
-            default -> result;
-        };
-    }
-
     static boolean isRead(AdminRequest request) {
         return request instanceof InspectNode || request instanceof ReadMap || request instanceof ReadHistory;
     }

@@ -24,7 +24,6 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
-import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
@@ -136,10 +135,7 @@ final class Gateway implements RequestExecutor {
                         .thenApply(Gateway::createConsoleResponse);
             case GET_STATUS ->
                 admin.getSurveyor().surveyShards().thenApply(survey -> createJsonResponse(OK, survey.status()));
-            case ADMINISTER ->
-                admin.executeRequest(caller, body)
-                        .thenApply(result -> createJsonResponse(
-                                OK, head.acceptsFormerNames() ? result : AdminRequest.removeFormerNames(result)));
+            case ADMINISTER -> admin.executeRequest(caller, body).thenApply(result -> createJsonResponse(OK, result));
             case GET_HEALTH -> monitor.checkHealth().thenApply(Gateway::createProbeResponse);
             case GET_READINESS -> monitor.checkReadiness().thenApply(Gateway::createProbeResponse);
             case GET_METRICS ->

@@ -12,7 +12,6 @@ import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
-import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -42,7 +41,6 @@ final class RequestHead {
     private RequestOptions options;
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
-    private final boolean acceptsFormerNames;
     private final boolean serializesFiles;
 
     private RequestHead(Endpoint endpoint, PathTemplate.Match path, QueryStringDecoder target, HttpHeaders headers) {
@@ -55,7 +53,6 @@ final class RequestHead {
         this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead(), 0, parseFlag("keep_home"));
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
-        this.acceptsFormerNames = headers.contains(AdminRequest.FORMER_NAMES_HEADER);
         this.serializesFiles = endpoint == Endpoint.PUT_RECORD && ClientDefects.serializesFiles(headers);
         if (!endpoint.isRead() && endpoint != Endpoint.ABORT_MOVE) {
             ClientDefects.checkIdempotencyKey(headers);
@@ -83,10 +80,6 @@ final class RequestHead {
 
     Endpoint getEndpoint() {
         return endpoint;
-    }
-
-    boolean acceptsFormerNames() {
-        return acceptsFormerNames;
     }
 
     String getCustomerId() {
