@@ -15,6 +15,26 @@ servers:
 security:
   - certificate: []
 paths:
+  /v1/customers:
+    get:
+      operationId: list_customers
+      summary: List one page of this jurisdiction's customers in digest order
+      description: >-
+        The pages have each customer who resides here throughout the listing exactly once.
+        A page can be short or empty without being the last.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/ListCursor"
+        - $ref: "#/components/parameters/ListLimit"
+        - $ref: "#/components/parameters/Slice"
+        - $ref: "#/components/parameters/Quarantined"
+      responses:
+        "200": {$ref: "#/components/responses/CustomerPage"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
   /v1/customers/{id}:
     parameters:
       - $ref: "#/components/parameters/CustomerId"
@@ -492,6 +512,25 @@ components:
       name: keys_only
       in: query
       schema: {type: boolean, default: false}
+    ListCursor:
+      name: cursor
+      in: query
+      description: From the previous page. It holds its slice and no customer id, and does not expire.
+      schema: {type: string}
+    ListLimit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+    Slice:
+      name: slice
+      in: query
+      description: I/N, with I from 0 to N-1. The N slices are disjoint and complete.
+      schema: {type: string}
+    Quarantined:
+      name: quarantined
+      in: query
+      description: Lists the customers who wait for an operator, instead of the residents.
+      schema: {type: boolean, default: false}
     Cursor:
       name: cursor
       in: query
@@ -512,6 +551,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Move"}
+    CustomerPage:
+      description: Each customer's state is from after the request was sent.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/CustomerPage"}
     ScanPage:
       description: One consistent read.
       content:
@@ -711,6 +755,23 @@ components:
         version: {type: integer, format: int64, description: 0 if the record does not exist.}
         value: {type: string, description: Present if value_base64 holds printable UTF-8 text.}
         value_base64: {type: string, contentEncoding: base64, description: "For add, and for get of an existing record."}
+    CustomerPage:
+      type: object
+      required: [customers, cursor]
+      properties:
+        customers:
+          type: array
+          items: {$ref: "#/components/schemas/ListedCustomer"}
+        cursor: {type: [string, "null"], description: Null on the last page.}
+    ListedCustomer:
+      type: object
+      required: [version, home]
+      properties:
+        id: {type: string, description: Absent only for a quarantined customer whose id is lost or unreadable.}
+        version: {type: integer, format: int64}
+        home: {type: string}
+        digest: {type: string, description: Present for a quarantined customer.}
+        quarantine_reason: {type: string, description: Absent if the customer is served.}
     ScanPage:
       type: object
       required: [records, cursor, jurisdiction]

@@ -36,6 +36,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.locate(customerId, options));
     }
 
+    public CustomerPage listCustomers(CustomerQuery query) {
+        return awaitResult(() -> client.listCustomers(query));
+    }
+
     public GetResult get(String customerId, String key) {
         return awaitResult(() -> client.get(customerId, key));
     }

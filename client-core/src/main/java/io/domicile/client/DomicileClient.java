@@ -43,6 +43,7 @@ public final class DomicileClient implements AutoCloseable {
     private final ResultDecoder decoder;
     private final RequestEncoder encoder;
     private final RequestSender sender;
+    private final CustomerPager pager;
 
     // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
     private final BiFunction<ResponseView, RequestTrace, GetResult> getDecoder;
@@ -62,6 +63,7 @@ public final class DomicileClient implements AutoCloseable {
                 location.jurisdiction().name(),
                 clusterSecret);
         this.sender = new RequestSender(topology.getTopology(), decoder, dispatcher);
+        pager = new CustomerPager(topology.getTopology(), sender, decoder);
         getDecoder = decoder::decodeGet;
         writeDecoder = decoder::decodeWrite;
         transactionDecoder = decoder::decodeTransaction;
@@ -136,6 +138,14 @@ public final class DomicileClient implements AutoCloseable {
                         Request.newBuilder().setLocate(Empty.getDefaultInstance()),
                         new RequestOptions(Contents.EMPTY, options.quorumRead())),
                 decoder::decodePlacement);
+    }
+
+    /**
+     * Lists one page of this jurisdiction's customers. Continue with {@link CustomerPage#nextQuery}: the pages have each
+     * customer who resides here throughout exactly once. It can take 500 ms more than the request timeout. Needs role admin.
+     */
+    public CompletableFuture<CustomerPage> listCustomers(CustomerQuery query) {
+        return pager.readPage(query);
     }
 
     /** Reads one record, or fails with {@code record_not_found}. */

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +42,18 @@ final class RequestSender {
         } catch (DomicileException e) {
             future.handleError(e);
         }
+        return future;
+    }
+
+    /** Returns a future that fails like that of a request: with the exception itself, not a {@link CompletionException}. */
+    <T> CompletableFuture<T> unwrapFailure(CompletableFuture<T> stage) {
+        CompletableFuture<T> future = new ClientFuture<>(dispatcher);
+        var unused = stage.handle((result, error) -> error == null
+                ? future.complete(result)
+                : future.completeExceptionally(
+                        error instanceof CompletionException
+                                ? Objects.requireNonNullElse(error.getCause(), error)
+                                : error));
         return future;
     }
 

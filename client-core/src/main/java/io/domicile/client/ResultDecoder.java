@@ -5,12 +5,16 @@ import io.domicile.client.internal.Call;
 import io.domicile.client.internal.RecordTable;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.SharedTopology;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerListEntry;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.QuarantineReason;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +108,19 @@ final class ResultDecoder {
                 placement.getEpoch(),
                 placement.getPinned(),
                 trace);
+    }
+
+    List<CustomerPage.Entry> decodeCustomers(List<CustomerListEntry> entries) {
+        return entries.stream()
+                .map(entry -> new CustomerPage.Entry(
+                        Optional.of(entry.getCustomerId().toStringUtf8()).filter(id -> !id.isEmpty()),
+                        new Digest(entry.getDigestHigh(), entry.getDigestLow()),
+                        entry.getVersion(),
+                        getRegionName(entry.getHome()),
+                        Optional.of(entry.getQuarantineReason())
+                                .filter(reason -> reason != QuarantineReason.QUARANTINE_REASON_NONE)
+                                .map(Quarantine::getName)))
+                .toList();
     }
 
     Move decodeMove(MoveStatus status) {

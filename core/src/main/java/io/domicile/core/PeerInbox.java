@@ -1,6 +1,7 @@
 package io.domicile.core;
 
 import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.listing.ReadIndexes;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.MoveDriver;
@@ -38,6 +39,7 @@ final class PeerInbox {
     private final Scrubber scrubber;
     private final MoveDriver moveDriver;
     private final RequestHandler requests;
+    private final ReadIndexes readIndexes;
     private final BorderInbox borderInbox;
 
     PeerInbox(
@@ -54,6 +56,7 @@ final class PeerInbox {
             Scrubber scrubber,
             MoveDriver moveDriver,
             RequestHandler requests,
+            ReadIndexes readIndexes,
             BorderInbox borderInbox) {
         this.store = store;
         this.session = session;
@@ -68,6 +71,7 @@ final class PeerInbox {
         this.scrubber = scrubber;
         this.moveDriver = moveDriver;
         this.requests = requests;
+        this.readIndexes = readIndexes;
         this.borderInbox = borderInbox;
     }
 
@@ -138,6 +142,9 @@ final class PeerInbox {
             case ERASURE_REPLY ->
                 moveDriver.receiveStatement(
                         from.id(), from.peer().getNodeId(), from.peer().getDiskId(), body.getErasureReply());
+            case READ_INDEX_QUERY ->
+                readIndexes.receiveQuery(partition.getGroup(body.getHome()), from, body.getReadIndexQuery());
+            case READ_INDEX_REPLY -> readIndexes.receiveReply(body.getHome(), body.getReadIndexReply());
             case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());

@@ -145,6 +145,7 @@ public final class Shard {
             components.scrubber.tick();
             components.cachePrefill.tick();
             components.moveDriver.tick();
+            components.readIndexes.tick();
         }
         if (components.session.isOpen()) {
             components.purger.tick();

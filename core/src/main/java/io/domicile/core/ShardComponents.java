@@ -6,6 +6,8 @@ import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.listing.CustomerLister;
+import io.domicile.core.listing.ReadIndexes;
 import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
@@ -97,6 +99,7 @@ final class ShardComponents {
     final Locator locator;
     final BorderInbox borderInbox;
     final OperatorCommands operatorCommands;
+    final ReadIndexes readIndexes;
     final RequestHandler requests;
     final PlacementFeed placementFeed;
     final FrameValidator validator;
@@ -203,6 +206,7 @@ final class ShardComponents {
                 recovery::receiveBorderMessage);
         operatorCommands = new OperatorCommands(
                 localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
+        readIndexes = new ReadIndexes(heartbeats);
         requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
@@ -334,6 +338,8 @@ final class ShardComponents {
                 relay,
                 new HotCustomers(settings, clock, health, loopScheduler),
                 placementFeed,
+                new CustomerLister(
+                        localShard, clock, loopScheduler, incarnations, session, partitions, customers, readIndexes),
                 operatorCommands::execute);
     }
 
@@ -352,6 +358,7 @@ final class ShardComponents {
                 scrubber,
                 moveDriver,
                 requests,
+                readIndexes,
                 borderInbox);
     }
 

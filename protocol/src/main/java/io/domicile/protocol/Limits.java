@@ -23,6 +23,13 @@ public final class Limits {
     /** A scan page ends with the record that reaches this size. */
     public static final int SCAN_PAGE_BYTES = 1 << 20;
 
+    public static final int MAX_LISTED_CUSTOMERS = 100_000;
+
+    /** Over HTTP, a node holds the whole page in memory. */
+    public static final int MAX_HTTP_LISTED_CUSTOMERS = 10_000;
+
+    public static final int MAX_LISTING_SLICES = 1_000_000;
+
     public static final int MAX_LISTED_MOVES = 1000;
 
     /** In the list of what a move waits for: its copy has not started, because too many others are running. */

@@ -148,6 +148,17 @@ public final class Router implements AutoCloseable {
         return entryJurisdiction == null ? jurisdictions : List.of(entryJurisdiction);
     }
 
+    /** Like {@link #listSelectedJurisdictions}, for a command that receives contents or customer ids. */
+    public List<String> listJurisdictionsForContents() {
+        List<String> names = listSelectedJurisdictions();
+        if (isConfined && names.size() > 1) {
+            throw new DomicileException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "customer ids must stay in their jurisdiction, so select this machine's with --region");
+        }
+        return names;
+    }
+
     /** Returns the jurisdictions for which there are credentials. */
     public List<String> listJurisdictions() {
         return jurisdictions;

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code customer} commands. */
-@Command(name = "customer", description = "Create, locate, re-home, move, erase, restore and release customers.")
+@Command(name = "customer", description = "Create, list, locate, re-home, move, erase, restore and release customers.")
 public final class CustomerCommand {
     private final Console console;
 
@@ -64,6 +64,13 @@ public final class CustomerCommand {
         try (Router router = customer.connection.connect(Role.APP)) {
             printPlacement(router.routeIdOrDigest(customer.id, client -> client.locate(customer.id)));
         }
+    }
+
+    @Command(
+            name = "list",
+            description = "List the ids of the resident customers. With --output json, also their versions and homes.")
+    void listCustomers(@Mixin CustomerListing listing) {
+        listing.printCustomers(console);
     }
 
     @Command(name = "rehome", description = "Make another region of the jurisdiction the home. No data is copied.")

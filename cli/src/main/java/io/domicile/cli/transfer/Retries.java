@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Repeats a request during an outage, in which the client fails long before its request timeout. */
-final class Retries {
+public final class Retries {
     /** Long enough to outlast a region loss or a move's cutover. */
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -16,7 +16,7 @@ final class Retries {
     private Retries() {}
 
     /** A write with an unknown outcome is not repeated, because its first attempt could follow a later write. */
-    static <T> T sendRequest(Supplier<T> request) {
+    public static <T> T sendRequest(Supplier<T> request) {
         long startNanos = System.nanoTime();
         while (true) {
             try {

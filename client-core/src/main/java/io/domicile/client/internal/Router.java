@@ -8,6 +8,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Redirect;
+import io.domicile.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -375,8 +376,8 @@ final class Router {
 
     /** Learns from a response that is neither a redirect nor {@code unavailable}. */
     private void recordLeader(Call call, Link link, ResponseView response) {
-        if (call instanceof Probe && !call.isTrial) {
-            // Any replica can confirm residence, so this says nothing about the leader.
+        if ((call instanceof Probe && !call.isTrial) || call.command == Request.CommandCase.LIST_CUSTOMERS) {
+            // Any replica can confirm residence or list customers, so this says nothing about the leader.
             return;
         }
         Group group = getGroup(call);

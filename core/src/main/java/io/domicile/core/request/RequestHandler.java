@@ -2,6 +2,7 @@ package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Responder;
+import io.domicile.core.listing.CustomerLister;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
@@ -67,6 +68,7 @@ public final class RequestHandler {
     private final Relay relay;
     private final HotCustomers hotCustomers;
     private final PlacementFeed placementFeed;
+    private final CustomerLister lister;
     private final BiFunction<Request, Role, Response.Builder> operatorCommands;
     private final ResponseWriter responses;
     private final Slice[] jurisdictionNames;
@@ -88,6 +90,7 @@ public final class RequestHandler {
             Relay relay,
             HotCustomers hotCustomers,
             PlacementFeed placementFeed,
+            CustomerLister lister,
             BiFunction<Request, Role, Response.Builder> operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
@@ -96,6 +99,7 @@ public final class RequestHandler {
         this.customers = customers;
         this.router = router;
         this.placementFeed = placementFeed;
+        this.lister = lister;
         this.operatorCommands = operatorCommands;
         this.executor = executor;
         this.relay = relay;
@@ -121,6 +125,11 @@ public final class RequestHandler {
                 responder.addHostState(answer.getShardStatusBuilder());
             }
             responses.sendResponse(responder, request.getCallId(), answer);
+        } else if (request.getCommandCase() == Request.CommandCase.LIST_CUSTOMERS) {
+            lister.receiveRequest(
+                    request.toMessage(),
+                    request.getRemainingMillis(),
+                    responses.bindCall(responder, request.getCallId()));
         } else if (hotCustomers.isHot(request)) {
             queueHotRequest(request, role, responder);
         } else if (!request.hasProbe() || !tryConfirmLocally(request, responder)) {

@@ -17,6 +17,7 @@ public enum WorkClass {
     /** Catch-up and rebuilds of a replica that no quorum needs. */
     CATCH_UP(0.1),
     MOVE(0.05),
+    LISTING(0.05),
 
     /** Records that were read ahead. They save time only over the following seconds, so a backlog of requests comes first. */
     CACHE_FILL(0.03),

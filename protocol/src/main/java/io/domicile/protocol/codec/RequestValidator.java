@@ -5,13 +5,16 @@ import static io.domicile.protocol.Requests.reportInvalid;
 import static io.domicile.protocol.Requests.reportTooLarge;
 import static io.domicile.protocol.Requests.validateCustomerId;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class RequestValidator {
             case REHOME ->
                 validateHome(Requests.normalizeRehome(request.toMessage()).getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
+            case LIST_CUSTOMERS -> validateListing(request.toMessage());
             case COMMAND_NOT_SET -> reportInvalid("the request has no known command");
             default -> null;
         };
@@ -184,6 +188,20 @@ public final class RequestValidator {
         } catch (MalformedMessageException e) {
             return reportInvalid("export_cursor is not the cursor of an export page");
         }
+    }
+
+    private static @Nullable Failure validateListing(Request request) {
+        ListCustomers listing = request.getListCustomers();
+        if (listing.getLimit() < 0 || listing.getLimit() > Limits.MAX_LISTED_CUSTOMERS) {
+            return reportInvalid("the limit of a listing must not exceed " + Limits.MAX_LISTED_CUSTOMERS);
+        }
+        if (listing.hasReadPoint() && listing.getReadPoint().getCommitIndexesCount() != Topology.REGION_COUNT) {
+            return reportInvalid("read_point needs " + Topology.REGION_COUNT + " commit indexes");
+        }
+        Digest last = new Digest(listing.getLastDigestHigh(), listing.getLastDigestLow());
+        return last.compareTo(Requests.getDigest(request)) < 0
+                ? reportInvalid("the last digest of a listing precedes its first")
+                : null;
     }
 
     /** UTF-8 never contains byte 0xFF, so this check also keeps users out of the system keys. */

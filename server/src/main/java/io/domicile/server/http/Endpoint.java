@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The routes of the HTTP API. See {@link PathTemplate} for the syntax of their paths. */
 @SuppressWarnings("ImmutableEnumChecker") // A PathTemplate holds one string.
 enum Endpoint {
+    LIST_CUSTOMERS(GET, "/v1/customers"),
     CREATE_CUSTOMER(PUT, Paths.CUSTOMER),
     GET_CUSTOMER(GET, Paths.CUSTOMER),
     ERASE_CUSTOMER(DELETE, Paths.CUSTOMER),
@@ -100,7 +101,8 @@ enum Endpoint {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
             case CREATE_CUSTOMER, GET_CUSTOMER, PUT_RECORD, GET_RECORD, DELETE_RECORD, SCAN, TRANSACT, REHOME ->
                 Permission.ACCESS_DATA;
-            case ERASE_CUSTOMER,
+            case LIST_CUSTOMERS,
+                    ERASE_CUSTOMER,
                     START_MOVE,
                     GET_MOVE,
                     ABORT_MOVE,
@@ -126,6 +128,7 @@ enum Endpoint {
             case GET_RECORD, TRANSACT -> List.of("consistency", "keep_home");
             case PUT_RECORD, DELETE_RECORD -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
+            case LIST_CUSTOMERS -> List.of("cursor", "limit", "slice", "quarantined");
             case ERASE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
             default -> List.of();
         };

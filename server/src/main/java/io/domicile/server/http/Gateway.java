@@ -28,6 +28,7 @@ import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
 import io.domicile.server.console.ConsoleSite;
+import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.RefusesNull;
 import io.domicile.server.json.ScanPageJson;
@@ -92,6 +93,10 @@ final class Gateway implements RequestExecutor {
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         String customerId = head.getCustomerId();
         return switch (head.getEndpoint()) {
+            case LIST_CUSTOMERS ->
+                client.listCustomers(head.parseCustomerQuery())
+                        // The encoding of a full page would hold the client's I/O thread for milliseconds.
+                        .thenApplyAsync(page -> createJsonResponse(OK, CustomerPageJson.of(page)));
             case CREATE_CUSTOMER ->
                 client.createCustomer(customerId, parseHome(body), head.getOptions())
                         .thenApply(placement -> createJsonResponse(CREATED, PlacementJson.of(placement)));

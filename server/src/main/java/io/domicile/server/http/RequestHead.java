@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import io.domicile.client.Condition;
 import io.domicile.client.Contents;
+import io.domicile.client.CustomerQuery;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.ListSlice;
 import io.domicile.client.PlacementOptions;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
@@ -30,7 +32,7 @@ import java.util.regex.Pattern;
 final class RequestHead {
     private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
     private static final Pattern PARAMETER_WITHOUT_VALUE = Pattern.compile("(?:^|&)[^&=]++(?:&|$)");
-    private static final Pattern SCAN_LIMIT = Pattern.compile("[0-9]{1,9}");
+    private static final Pattern LIMIT = Pattern.compile("[0-9]{1,9}");
     private static final Pattern EPOCH = Pattern.compile("[1-9][0-9]{0,17}");
     private static final int MAX_QUERY_PARAMETERS = 64;
 
@@ -128,15 +130,30 @@ final class RequestHead {
         ScanQuery query = ScanQuery.ofPrefix(decodeUtf8("prefix", getParameter("prefix")))
                 .withReverse(parseFlag("reverse"))
                 .withKeysOnly(parseFlag("keys_only"));
-        String limit = getParameter("limit");
-        if (!limit.isEmpty()) {
-            if (!SCAN_LIMIT.matcher(limit).matches()) {
-                throw reportInvalid("limit must be an integer from 1 to " + Limits.MAX_SCAN_RECORDS);
-            }
-            query = query.withLimit(Integer.parseInt(limit));
-        }
+        query = query.withLimit(parseLimit(query.limit(), Limits.MAX_SCAN_RECORDS));
         String cursor = getParameter("cursor");
         return cursor.isEmpty() ? query : ScanCursors.applyCursor(query, cursor);
+    }
+
+    CustomerQuery parseCustomerQuery() {
+        String slice = getParameter("slice");
+        return new CustomerQuery(
+                parseLimit(CustomerQuery.DEFAULT.limit(), Limits.MAX_HTTP_LISTED_CUSTOMERS),
+                slice.isEmpty() ? ListSlice.ALL : ListSlice.parse(slice),
+                parseFlag("quarantined"),
+                getParameter("cursor"));
+    }
+
+    private int parseLimit(int defaultLimit, int maxLimit) {
+        String text = getParameter("limit");
+        if (text.isEmpty()) {
+            return defaultLimit;
+        }
+        int limit = LIMIT.matcher(text).matches() ? Integer.parseInt(text) : 0;
+        if (limit < 1 || limit > maxLimit) {
+            throw reportInvalid("limit must be an integer from 1 to " + maxLimit);
+        }
+        return limit;
     }
 
     /** An empty parameter is the same as an absent one. */

@@ -11,6 +11,7 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
+import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.ProblemJson;
@@ -122,6 +123,8 @@ class OpenApiTest {
                 Map.entry("OperationResult", TransactionResultJson.ResultJson.class),
                 Map.entry("ScanPage", ScanPageJson.class),
                 Map.entry("Record", ScanPageJson.RecordJson.class),
+                Map.entry("CustomerPage", CustomerPageJson.class),
+                Map.entry("ListedCustomer", CustomerPageJson.CustomerJson.class),
                 Map.entry("Move", MoveJson.class),
                 Map.entry("Receipt", ReceiptJson.class),
                 Map.entry("Holder", ReceiptJson.HolderJson.class),

@@ -45,7 +45,8 @@ record Curl(ClusterExtension cluster, String region, String role) {
         command.addAll(
                 List.of("--key", cluster.getCredentialFile(region, role, "key").toString()));
         command.addAll(List.of(options));
-        command.add(cluster.getNodeField(region, "http_url") + "/v1/customers/" + path);
+        command.add(
+                cluster.getNodeField(region, "http_url") + "/v1/customers" + (path.startsWith("?") ? "" : "/") + path);
         return CommandResult.runCommand(command);
     }
 

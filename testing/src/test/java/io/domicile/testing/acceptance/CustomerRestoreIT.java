@@ -77,8 +77,10 @@ class CustomerRestoreIT {
 
         assertThatThrownBy(() -> client.get("eu:killed", "first/0")).hasMessageContaining("customer restore");
         assertThatThrownBy(() -> sendPayment("eu:killed", "new")).hasMessageContaining("customer restore");
+        assertThat(listQuarantinedCustomers()).containsPattern("eu:killed\t.*\tunfinished_restore");
         runRestore("eu:killed", createExport("eu:killed", "second")).requireSuccess();
 
+        assertThat(listQuarantinedCustomers()).doesNotContain("eu:killed");
         sendPayment("eu:killed", "payment");
         assertThat(exportLines("eu:killed")).hasSize(RECORD_COUNT).allMatch(line -> line.contains("second/"));
     }
@@ -110,6 +112,8 @@ class CustomerRestoreIT {
     void lossOfIdempotencyKeysNeedsConfirmation() throws IOException {
         String export = createLine("eu:lost", "balance");
 
+        // The customer's id is in the same block as its key, so the digest stands for it.
+        assertThat(listQuarantinedCustomers()).containsPattern("(\\p{XDigit}{32})\t\\1\teu-1\tdamaged");
         assertThat(runRestore("eu:lost", export).stderr()).contains("idempotency keys", "--yes", "nothing was changed");
         assertThatThrownBy(() -> client.get("eu:lost", "balance")).hasMessageContaining("damaged");
         assertThat(runRestore("eu:lost", export, "--yes").requireSuccess().stdout())
@@ -192,6 +196,12 @@ class CustomerRestoreIT {
         return CLUSTER.runCommand(
                 Stream.concat(Stream.of("customer", "restore", customerId, file.toString()), Stream.of(options))
                         .toArray(String[]::new));
+    }
+
+    private static String listQuarantinedCustomers() {
+        return CLUSTER.runCommand("customer", "list", "--quarantined")
+                .requireSuccess()
+                .stdout();
     }
 
     private static List<String> exportLines(String customerId) {

@@ -18,6 +18,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             SeveralGeneratorsIT.class,
             TransferIT.class,
             EmbeddedClientIT.class,
+            ListingIT.class,
             OutageIT.class,
             MembershipIT.class,
             RepairIT.class,

@@ -21,6 +21,7 @@ final class InvariantViolation extends AssertionError {
         RESTORE,
         /** A quarantined customer is not served, does not move and keeps its records. No quarantine is needless. */
         QUARANTINE,
+        LISTING,
         LIVENESS,
         HISTORY
     }

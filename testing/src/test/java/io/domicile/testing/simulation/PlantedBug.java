@@ -200,6 +200,16 @@ enum PlantedBug {
             Invariant.REPLICAS_AGREE,
             Invariant.HISTORY),
     UNFINISHED_RESTORE_SERVED("core.request.RestoreCommand", "if (part.getHasMore())", "if (false)", Invariant.RESTORE),
+    LISTING_FROM_STALE_REPLICA(
+            "core.listing.CustomerLister",
+            "partition.getAppliedIndex(group) >= commitIndexes.get(group.getHome())",
+            "true",
+            Invariant.LISTING),
+    STAGED_CUSTOMER_LISTED(
+            "core.listing.ListReader",
+            ": Customers.isResident(header.getPlacement());",
+            ": header.getPlacement().getResidenceValue() != 0;",
+            Invariant.LISTING),
     RESTORES_MIXED(
             "core.request.RestoreCommand",
             "placement.getEpoch() != part.getPreviousEpoch()",

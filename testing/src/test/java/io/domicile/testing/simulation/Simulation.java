@@ -89,10 +89,14 @@ final class Simulation {
         List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
         workload.start();
         faults.start();
+        ListingChecker listing =
+                new ListingChecker(cluster, customers.getFirst().issuer());
+        listing.startListing();
         environment.events.runForMillis(scenario.durationMillis());
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
         workload.stop();
+        listing.stop();
         operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
