@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputChecksum the CRC32C of that output; null in version 1, from which only an import can resume
  * @param outputFile the absolute path of an export's output; null before version 3
  * @param finished whether the command reached the end of its input; null before version 3
+ * @param listingPosition of the last finished customer of {@code export --all}; otherwise null
  */
 record Checkpoint(
         int formatVersion,
@@ -30,24 +31,32 @@ record Checkpoint(
         long outputBytes,
         @Nullable Long outputChecksum,
         @Nullable String outputFile,
-        @Nullable Boolean finished) {
-    private static final int FORMAT_VERSION = 3;
+        @Nullable Boolean finished,
+        ResidentIterator.@Nullable Position listingPosition) {
+    private static final int FORMAT_VERSION = 4;
 
-    /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. */
-    static Checkpoint resume(@Nullable Path file, String clusterId, LineReader input) throws IOException {
+    /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. A listing has no input. */
+    static Checkpoint resume(@Nullable Path file, String clusterId, @Nullable LineReader input) throws IOException {
         if (file == null || !Files.exists(file)) {
-            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L, null, false);
+            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L, null, false, null);
         }
         Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
-        input.skipLines(saved.lineCount);
         CommandException.requireArgument(
                 saved.formatVersion >= 1
                         && saved.formatVersion <= FORMAT_VERSION
                         && saved.clusterId.equals(clusterId)
-                        && saved.lineCount == input.getLineCount()
-                        && saved.inputChecksum == input.getChecksum(),
+                        && saved.trySkipInput(input),
                 "checkpoint " + file + " belongs to another cluster or input; delete it to start from the beginning");
         return saved;
+    }
+
+    /** Returns false if this checkpoint belongs to another input. */
+    private boolean trySkipInput(@Nullable LineReader input) throws IOException {
+        if (input == null) {
+            return lineCount == 0 || listingPosition != null;
+        }
+        input.skipLines(lineCount);
+        return listingPosition == null && lineCount == input.getLineCount() && inputChecksum == input.getChecksum();
     }
 
     boolean hasOutputChecksum(long checksum) {
@@ -59,6 +68,7 @@ record Checkpoint(
             @Nullable String newJurisdiction,
             long newLineCount,
             long newChecksum,
+            ResidentIterator.@Nullable Position newPosition,
             long records,
             long rejections,
             long bytes,
@@ -74,7 +84,8 @@ record Checkpoint(
                 outputBytes + bytes,
                 newOutputChecksum,
                 outputFile,
-                false);
+                false,
+                newPosition);
     }
 
     boolean hasReachedEnd() {
@@ -93,6 +104,7 @@ record Checkpoint(
                 outputBytes,
                 outputChecksum,
                 newOutputFile,
-                isFinished);
+                isFinished,
+                listingPosition);
     }
 }

@@ -5,6 +5,7 @@ import static io.domicile.cli.console.CommandException.requireArgument;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
+import io.domicile.protocol.Role;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -51,6 +54,9 @@ public final class ExportCommand implements Callable<Integer> {
             description = "Read the customer ids from a file, one per line, plain or as a JSON string; - for stdin.")
     private @Nullable Path customersFile;
 
+    @Option(names = "--all", description = "Export every resident of the jurisdiction. Needs role admin.")
+    private boolean exportsAll;
+
     @Option(
             names = "--file",
             paramLabel = "FILE",
@@ -79,7 +85,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         requireArgument(
-                customerIds.isEmpty() != (customersFile == null), "give either customer ids or --customers-from");
+                Collections.frequency(List.of(!customerIds.isEmpty(), customersFile != null, exportsAll), true) == 1,
+                "give either customer ids or --customers-from or --all");
         requireArgument(
                 customerIds.stream().noneMatch(id -> id.isBlank() || id.contains("\n") || id.endsWith("\r")),
                 "a customer id is blank or has a line break; give each id as an argument of its own, and one with"
@@ -88,10 +95,15 @@ public final class ExportCommand implements Callable<Integer> {
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
                 FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
                 InputStream stream = openCustomerIds();
-                Router router = connection.connectForContents(TransferProgress::configureClient);
+                Router router = connection.connectForContents(
+                        exportsAll ? Role.ADMIN : Role.APP, TransferProgress::configureClient);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             LineReader input = new LineReader(stream, MAX_LINE_BYTES);
-            TransferProgress progress = new TransferProgress(console, "exported", checkpointFile, router, input);
+            TransferProgress progress =
+                    new TransferProgress(console, "exported", checkpointFile, router, exportsAll ? null : input);
+            Iterator<InputCustomer> customers = exportsAll
+                    ? new ResidentIterator(router, router.listJurisdictionsForContents(), progress)
+                    : InputCustomer.iterateLines(input);
             Checksum checksum = new CRC32C();
             if (file != null) {
                 file.verifySavedBytes(progress.getCheckpoint(), checksum);
@@ -102,7 +114,7 @@ public final class ExportCommand implements Callable<Integer> {
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
                 new Exporter(router, executor, output, progress, selectSpillDirectory(), includesGaps)
-                        .exportCustomers(InputCustomer.iterateLines(input));
+                        .exportCustomers(customers);
                 if (file != null) {
                     file.publishFile();
                     progress.finishRun();

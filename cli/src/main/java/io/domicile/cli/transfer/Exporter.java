@@ -5,6 +5,7 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.BlockingClient;
+import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one version of each customer's records as {@link RecordLine}s, in the order of the customers and then of the
@@ -105,7 +107,7 @@ final class Exporter {
                     input,
                     CompletableFuture.completedFuture(input)
                             .thenApply(this::selectJurisdiction)
-                            .thenApplyAsync(this::prefetchCustomer, executor)));
+                            .thenApplyAsync(customerId -> prefetchCustomer(input, customerId), executor)));
         }
         return window;
     }
@@ -135,6 +137,7 @@ final class Exporter {
         progress.finishLines(
                 window.getLast().input().lineNumber(),
                 window.getLast().input().inputChecksum(),
+                window.getLast().input().listingPosition(),
                 windowRecordCount,
                 rejections,
                 windowByteCount,
@@ -147,10 +150,7 @@ final class Exporter {
                 customer.firstPage()
                         .exceptionallyCompose(error -> error.getCause() instanceof DomicileException cause
                                         && cause.getCode() == ErrorCode.TOO_LARGE
-                                ? CompletableFuture.supplyAsync(
-                                        () -> startExport(
-                                                customer.input().idSupplier().get()),
-                                        executor)
+                                ? CompletableFuture.supplyAsync(() -> startExport(customer.input()), executor)
                                 : CompletableFuture.failedFuture(error)));
     }
 
@@ -169,13 +169,34 @@ final class Exporter {
             if (cause instanceof DomicileException failure && failure.isRetryable()) {
                 throw progress.createInterruption(failure);
             }
-            rejections.add(new Rejection(customer.input().lineNumber(), Problems.create(e)));
+            long lineNumber = customer.input().lineNumber();
+            ResidentIterator.Position position = customer.input().listingPosition();
+            if (position == null) {
+                rejections.add(new Rejection(lineNumber, Problems.create(e)));
+            } else if (!isDeparture(cause)) {
+                rejections.add(new Rejection(lineNumber, "customer " + position.digest(), Problems.create(e)));
+            }
         }
     }
 
+    private static boolean isDeparture(@Nullable Throwable error) {
+        return error instanceof DomicileException failure
+                && (failure.getCode() == ErrorCode.WRONG_JURISDICTION
+                        || failure.getCode() == ErrorCode.CUSTOMER_NOT_FOUND);
+    }
+
+    /** A listed customer is read where it was listed, and is omitted if it has left since. */
+    private <T> T sendFirstRequest(InputCustomer input, String customerId, Function<DomicileClient, T> request) {
+        ResidentIterator.Position position = input.listingPosition();
+        return Retries.sendRequest(() -> position == null
+                ? router.routeClient(customerId, request)
+                : request.apply(router.getClient(position.jurisdiction())));
+    }
+
     /** Fails with {@code too_large} unless one small page has all records. */
-    private FirstPage prefetchCustomer(String customerId) {
-        return Retries.sendRequest(() -> router.route(customerId, client -> {
+    private FirstPage prefetchCustomer(InputCustomer input, String customerId) {
+        return sendFirstRequest(input, customerId, connection -> {
+            BlockingClient client = connection.asBlocking();
             ScanPage page = scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS);
             if (page.nextQuery().isPresent()) {
                 throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
@@ -185,16 +206,18 @@ final class Exporter {
                     writer.writeRecord(entry.key().toByteString(), entry.value().toByteString(), entry.version());
                 }
             });
-        }));
+        });
     }
 
-    private FirstPage startExport(String customerId) {
-        UnfinishedExport export = Retries.sendRequest(() -> router.routeClient(
+    private FirstPage startExport(InputCustomer input) {
+        String customerId = input.idSupplier().get();
+        UnfinishedExport export = sendFirstRequest(
+                input,
                 customerId,
                 client -> new UnfinishedExport(
                         customerId,
                         client.getJurisdiction(),
-                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY))));
+                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY)));
         if (!export.page().getCursor().isEmpty()) {
             return export;
         }

@@ -158,6 +158,6 @@ final class Importer {
             throw progress.createInterruption(error);
         }
         rejections.sort(Comparator.comparingLong(Rejection::lineNumber));
-        progress.finishLines(window.lineCount(), window.inputChecksum(), recordCount, rejections, 0, 0);
+        progress.finishLines(window.lineCount(), window.inputChecksum(), null, recordCount, rejections, 0, 0);
     }
 }

@@ -10,15 +10,21 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A customer to export.
  *
  * @param lineNumber its position in the input, from 1
  * @param inputChecksum the input's checksum at that position, for the {@link Checkpoint}
+ * @param listingPosition null unless the input is a listing
  * @param idSupplier returns the customer id, or throws the reason to reject the line
  */
-record InputCustomer(long lineNumber, long inputChecksum, Supplier<String> idSupplier) {
+record InputCustomer(
+        long lineNumber,
+        long inputChecksum,
+        ResidentIterator.@Nullable Position listingPosition,
+        Supplier<String> idSupplier) {
     /** Returns the customers of the remaining lines of {@code input}. */
     static Iterator<InputCustomer> iterateLines(LineReader input) {
         return Stream.generate(() -> readCustomer(input))
@@ -30,7 +36,7 @@ record InputCustomer(long lineNumber, long inputChecksum, Supplier<String> idSup
     private static Optional<InputCustomer> readCustomer(LineReader input) {
         try {
             return Optional.ofNullable(input.readLine())
-                    .map(line -> new InputCustomer(line.number(), input.getChecksum(), () -> parseId(line)));
+                    .map(line -> new InputCustomer(line.number(), input.getChecksum(), null, () -> parseId(line)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class TransferProgress {
     private final Console console;
     private final String verb;
+    /** What the input consists of. */
+    private final String unit;
+
     private final Router router;
     private final @Nullable Path checkpointFile;
     private final ProgressThrottle throttle;
@@ -28,10 +31,12 @@ final class TransferProgress {
     record Summary(long lineCount, long recordCount, long rejectedCount, double seconds, long recordsPerSecond) {}
 
     /** Advances {@code input} to the saved checkpoint, if there is one. */
-    TransferProgress(Console console, String verb, @Nullable Path checkpointFile, Router router, LineReader input)
+    TransferProgress(
+            Console console, String verb, @Nullable Path checkpointFile, Router router, @Nullable LineReader input)
             throws IOException {
         this.console = console;
         this.verb = verb;
+        this.unit = input == null ? "customer" : "line";
         this.router = router;
         this.checkpointFile = checkpointFile;
         this.throttle = new ProgressThrottle(console::printProgress);
@@ -51,7 +56,7 @@ final class TransferProgress {
     /** Saving now finds an unwritable file before any work, and makes a failure in the first lines resumable. */
     void startRun(@Nullable String outputFile) {
         if (checkpoint.lineCount() > 0) {
-            console.printProgress("resuming after line " + checkpoint.lineCount());
+            console.printProgress("resuming after " + unit + " " + checkpoint.lineCount());
         }
         checkpoint = checkpoint.withState(outputFile, false);
         saveCheckpoint();
@@ -74,6 +79,7 @@ final class TransferProgress {
     void finishLines(
             long lineCount,
             long checksum,
+            ResidentIterator.@Nullable Position listingPosition,
             long recordCount,
             List<Rejection> rejections,
             long outputBytes,
@@ -83,6 +89,7 @@ final class TransferProgress {
                 router.findOnlyJurisdiction().orElse(null),
                 lineCount,
                 checksum,
+                listingPosition,
                 recordCount,
                 rejections.size(),
                 outputBytes,
@@ -95,20 +102,33 @@ final class TransferProgress {
     void reportProgress(long unfinishedRecordCount) {
         throttle.reportProgress(() -> String.format(
                 Locale.ROOT,
-                "%s %,d records, up to line %,d",
+                "%s %,d records, %s",
                 verb,
                 checkpoint.recordCount() + unfinishedRecordCount,
-                checkpoint.lineCount()));
+                describePosition()));
+    }
+
+    private String describePosition() {
+        ResidentIterator.Position position = checkpoint.listingPosition();
+        return position == null
+                ? String.format(Locale.ROOT, "up to line %,d", checkpoint.lineCount())
+                : String.format(
+                        Locale.ROOT,
+                        "%,d customers, about %d%% of %s",
+                        checkpoint.lineCount(),
+                        position.computePercent(),
+                        position.jurisdiction());
     }
 
     /** Returns the failure of a transfer that {@code cause} ends, with the way to continue. */
     CommandException createInterruption(DomicileException cause) {
         return new CommandException(
                 cause.getCode().getCodeName(),
-                "%s; the first %d lines are finished; repeat the command%s"
+                "%s; the first %d %ss are finished; repeat the command%s"
                         .formatted(
                                 cause.getDetail(),
                                 checkpoint.lineCount(),
+                                unit,
                                 checkpointFile == null ? ", with --checkpoint to make it resumable" : " to resume"),
                 cause);
     }
@@ -141,7 +161,7 @@ final class TransferProgress {
         if (checkpoint.rejectedCount() > 0) {
             throw new CommandException(
                     Rejection.LINES_REJECTED,
-                    "%d of %d lines were rejected".formatted(checkpoint.rejectedCount(), checkpoint.lineCount()));
+                    "%d of %d %ss were rejected".formatted(checkpoint.rejectedCount(), checkpoint.lineCount(), unit));
         }
     }
 

@@ -124,7 +124,8 @@ class ImportWindowTest {
         LineReader firstRun = createReader("first\nsecond\nthird");
         Checkpoint empty = Checkpoint.resume(file, "cluster", firstRun);
         firstRun.skipLines(2);
-        CommandFiles.writeJson(file, empty.advance(null, firstRun.getLineCount(), firstRun.getChecksum(), 2, 0, 0, 0));
+        CommandFiles.writeJson(
+                file, empty.advance(null, firstRun.getLineCount(), firstRun.getChecksum(), null, 2, 0, 0, 0));
 
         LineReader secondRun = createReader("first\nsecond\nthird");
         assertThat(Checkpoint.resume(file, "cluster", secondRun).recordCount()).isEqualTo(2);
@@ -135,7 +136,7 @@ class ImportWindowTest {
                 .hasMessageContaining("another cluster or input");
 
         CommandFiles.writeJson(
-                file, new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null, null, null));
+                file, new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null, null, null, null));
         Checkpoint version1 = Checkpoint.resume(file, "cluster", createReader("first\nsecond\nthird"));
         assertThat(version1.lineCount()).isEqualTo(2);
         assertThat(version1.hasOutputChecksum(0)).isFalse();

@@ -114,6 +114,8 @@ class CustomerRestoreIT {
 
         // The customer's id is in the same block as its key, so the digest stands for it.
         assertThat(listQuarantinedCustomers()).containsPattern("(\\p{XDigit}{32})\t\\1\teu-1\tdamaged");
+        assertThat(CLUSTER.runCommand("export", "--all").stderr())
+                .contains("id is unreadable", "customers were rejected");
         assertThat(runRestore("eu:lost", export).stderr()).contains("idempotency keys", "--yes", "nothing was changed");
         assertThatThrownBy(() -> client.get("eu:lost", "balance")).hasMessageContaining("damaged");
         assertThat(runRestore("eu:lost", export, "--yes").requireSuccess().stdout())

@@ -1,9 +1,14 @@
 package io.domicile.testing.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import io.domicile.cli.Main;
+import io.domicile.cli.console.Console;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.CustomerPage;
@@ -11,15 +16,22 @@ import io.domicile.client.CustomerQuery;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ListSlice;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -98,6 +110,88 @@ class ListingIT {
                         .lines()
                         .filter(createdIds::contains))
                 .containsExactly(lastIds.get(1));
+    }
+
+    @Test
+    void exportOfAllResidentsResumesAfterKill(@TempDir Path directory) throws Exception {
+        List<String> createdIds = createCustomers("br:export-", 3_000);
+        Curl europe = new Curl(CLUSTER, "eu-1", "admin");
+        europe.createCustomer("eu:export-arrived");
+        europe.moveCustomer("eu:export-arrived", "br-1");
+        List<String> expectedIds = new ArrayList<>(getIds(listEntries(CustomerQuery.DEFAULT)));
+        List<String> orderedIds =
+                expectedIds.stream().filter(Set.copyOf(createdIds)::contains).toList();
+        Path file = directory.resolve("all.jsonl");
+        Path checkpoint = directory.resolve("checkpoint");
+        String[] arguments = {"export", "--all", "--region=br-2", "--file=" + file, "--checkpoint=" + checkpoint};
+        List<String> command = new ArrayList<>(List.of(System.getProperty("domicile.home") + "/bin/domicile"));
+        command.addAll(List.of(arguments));
+        command.add("--dir=" + CLUSTER.getDirectory());
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // The interpreter needs many seconds for the remaining customers.
+        builder.environment().put("DOMICILE_JAVA_OPTIONS", "-Xint");
+        Process process = builder.start();
+        try {
+            ClusterExtension.waitUntil(
+                    "a checkpoint",
+                    () -> Files.exists(checkpoint)
+                            && contentOf(checkpoint.toFile()).contains("digest"));
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+        int exportedCount = ClusterExtension.MAPPER
+                .readTree(checkpoint.toFile())
+                .required("line_count")
+                .asInt();
+
+        for (String erasedId : List.of(orderedIds.getFirst(), orderedIds.getLast())) {
+            admin.asBlocking().eraseCustomer(erasedId);
+            expectedIds.subList(exportedCount, expectedIds.size()).remove(erasedId);
+        }
+        assertThat(CLUSTER.runCommand("export", "--all", "--region=eu-1", arguments[3], arguments[4])
+                        .stderr())
+                .contains("export of [br]");
+        assertThat(CLUSTER.runCommand("export", "br:1", arguments[3], arguments[4])
+                        .stderr())
+                .contains("another cluster or input");
+        assertThat(CLUSTER.runCommand(arguments).requireSuccess().stderr())
+                .contains("resuming after customer " + exportedCount);
+
+        try (MappingIterator<JsonNode> lines =
+                ClusterExtension.MAPPER.readerFor(JsonNode.class).readValues(file.toFile())) {
+            List<JsonNode> records = lines.readAll();
+            assertThat(Set.copyOf(records)).hasSameSizeAs(records);
+            assertThat(records.stream()
+                            .map(line -> line.required("customer").asText())
+                            .distinct())
+                    .isEqualTo(expectedIds);
+        }
+    }
+
+    @Test
+    void exportOfAllResidentsOmitsCustomerWhoIsErasedAfterItsListing() {
+        Set<String> createdIds = Set.copyOf(createCustomers("br:omit-", 1_000));
+        String erasedId = getIds(listEntries(CustomerQuery.DEFAULT)).stream()
+                .filter(createdIds::contains)
+                .toList()
+                .getLast();
+        ByteArrayOutputStream output = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                if (size() == 0) {
+                    admin.asBlocking().eraseCustomer(erasedId);
+                }
+                super.write(bytes, offset, length);
+            }
+        };
+        Console console = new Console(InputStream.nullInputStream(), new PrintStream(output, true, UTF_8), System.err);
+
+        assertThat(Main.runCommand(console, "export", "--all", "--region=br-1", "--dir=" + CLUSTER.getDirectory()))
+                .isZero();
+
+        assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("br:omit-")))
+                .hasSize(999)
+                .noneMatch(line -> line.contains(erasedId + "\""));
     }
 
     @Test

@@ -18,7 +18,6 @@ public final class SharedClusterOrderer implements ClassOrderer {
             SeveralGeneratorsIT.class,
             TransferIT.class,
             EmbeddedClientIT.class,
-            ListingIT.class,
             OutageIT.class,
             MembershipIT.class,
             RepairIT.class,
