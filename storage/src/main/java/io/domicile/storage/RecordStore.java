@@ -250,6 +250,9 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the customers whose header has a quarantine mark, without I/O. The map is valid until the next change. */
     NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers();
 
+    /** Lists the customers from {@code first} to {@code last} inclusive whose header has work, without visiting others. */
+    List<Digest> listCustomersWithWork(Digest first, Digest last);
+
     /** Makes every earlier change durable. The caller has at most one checkpoint in progress. */
     void checkpoint(Runnable onDurable);
 

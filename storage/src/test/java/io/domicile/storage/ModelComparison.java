@@ -260,6 +260,8 @@ final class ModelComparison {
         assertThat(store.getCustomerCount()).isEqualTo(model.getCustomerCount());
         assertThat(store.getQuarantinedCustomers()).isEqualTo(model.getQuarantinedCustomers());
         assertThat(store.listCustomersWithUnfinishedMoves()).isEqualTo(model.listCustomersWithUnfinishedMoves());
+        assertThat(store.listCustomersWithWork(first, Digest.MAX))
+                .isEqualTo(model.listCustomersWithWork(first, Digest.MAX));
     }
 
     private List<StoredRecord> scanLiveRecords(
@@ -298,8 +300,12 @@ final class ModelComparison {
         if (generation > getGeneration(digest)) {
             fencedDigests.add(digest);
         }
-        return CustomerHeader.newBuilder()
-                .setSequence(step)
+        CustomerHeader.Builder header = CustomerHeader.newBuilder();
+        if (step % 3 == 0) {
+            header.getWorkBuilder().setDueTime(step % 2 * step);
+        }
+        return header.setSequence(step)
+                .setCommitTime(2L * step)
                 .setVersion(getIncarnation(digest))
                 .setWatermarkMillis(step)
                 .setGeneration(generation)

@@ -303,6 +303,13 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public List<Digest> listCustomersWithWork(Digest first, Digest last) {
+        return customers.subMap(first, true, last, true).keySet().stream()
+                .filter(digest -> customers.get(digest).header.hasWork())
+                .toList();
+    }
+
+    @Override
     public List<Digest> listCustomersWithUnfinishedMoves() {
         return customers.keySet().stream()
                 .filter(digest -> customers.get(digest).header.getHasUnfinishedMoves())

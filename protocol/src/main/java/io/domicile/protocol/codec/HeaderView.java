@@ -6,6 +6,7 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Work;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,11 @@ public final class HeaderView {
     private long latestRequestMillis;
     private long requestOffsetMillis;
     private long clockReading;
+    private long commitTime;
     private int generation;
     private boolean hasUnfinishedMoves;
     private @Nullable Placement placement;
+    private @Nullable Work work;
 
     public long getSequence() {
         return sequence;
@@ -75,6 +78,15 @@ public final class HeaderView {
         return this;
     }
 
+    public long getCommitTime() {
+        return commitTime;
+    }
+
+    public HeaderView setCommitTime(long commitTime) {
+        this.commitTime = commitTime;
+        return this;
+    }
+
     public int getGeneration() {
         return generation;
     }
@@ -107,6 +119,15 @@ public final class HeaderView {
         return this;
     }
 
+    public @Nullable Work getWork() {
+        return work;
+    }
+
+    public HeaderView setWork(@Nullable Work work) {
+        this.work = work;
+        return this;
+    }
+
     public HeaderView copyFrom(HeaderView other) {
         sequence = other.sequence;
         version = other.version;
@@ -117,6 +138,8 @@ public final class HeaderView {
         generation = other.generation;
         hasUnfinishedMoves = other.hasUnfinishedMoves;
         placement = other.placement;
+        commitTime = other.commitTime;
+        work = other.work;
         return this;
     }
 
@@ -130,6 +153,8 @@ public final class HeaderView {
         generation = header.getGeneration();
         hasUnfinishedMoves = header.getHasUnfinishedMoves();
         placement = header.hasPlacement() ? header.getPlacement() : null;
+        commitTime = header.getCommitTime();
+        work = header.hasWork() ? header.getWork() : null;
         return this;
     }
 
@@ -137,7 +162,7 @@ public final class HeaderView {
         return copyFrom(CustomerHeader.getDefaultInstance());
     }
 
-    /** Merges the remaining fields of {@code reader} into this header. Only a placement allocates. */
+    /** Merges the remaining fields of {@code reader} into this header. Only a placement or work allocates. */
     public void mergeFields(ProtoReader reader) {
         mergeFields(reader, encoded -> encoded.parseMessage(Placement.parser()));
     }
@@ -160,6 +185,8 @@ public final class HeaderView {
                 case (CustomerHeader.PLACEMENT_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     mergePlacement(reader, placementDecoder);
                 case (CustomerHeader.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+                case (CustomerHeader.COMMIT_TIME_FIELD_NUMBER << 3) | FIXED64 -> commitTime = reader.readFixed64();
+                case (CustomerHeader.WORK_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> mergeWork(reader);
                 default -> reader.skipField(tag);
             }
         }
@@ -184,6 +211,10 @@ public final class HeaderView {
             writer.writeMessage(CustomerHeader.PLACEMENT_FIELD_NUMBER, placement);
         }
         writer.writeVarint(CustomerHeader.REQUEST_OFFSET_MILLIS_FIELD_NUMBER, requestOffsetMillis);
+        writer.writeFixed64(CustomerHeader.COMMIT_TIME_FIELD_NUMBER, commitTime);
+        if (work != null) {
+            writer.writeMessage(CustomerHeader.WORK_FIELD_NUMBER, work);
+        }
         writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
     }
 
@@ -196,8 +227,17 @@ public final class HeaderView {
                 .setRequestOffsetMillis(requestOffsetMillis)
                 .setGeneration(generation)
                 .setHasUnfinishedMoves(hasUnfinishedMoves)
-                .setClockReading(clockReading);
+                .setClockReading(clockReading)
+                .setCommitTime(commitTime);
+        if (work != null) {
+            header.setWork(work);
+        }
         return (placement != null ? header.setPlacement(placement) : header).build();
+    }
+
+    private void mergeWork(ProtoReader reader) {
+        Work parsed = reader.readBytes(new Slice()).parseMessage(Work.parser());
+        work = work == null ? parsed : work.toBuilder().mergeFrom(parsed).build();
     }
 
     private void mergePlacement(ProtoReader reader, Function<Slice, Placement> placementDecoder) {

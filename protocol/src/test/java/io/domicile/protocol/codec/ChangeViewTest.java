@@ -8,6 +8,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,13 +63,10 @@ class ChangeViewTest {
                 rejectedCount++;
                 continue;
             }
-            // A placement keeps its unknown fields.
-            if (view.getHeader().hasPlacement()) {
-                var placement = view.getHeader().getPlacement();
-                view.getHeader()
-                        .setPlacement(DiscardUnknownFieldsParser.wrap(placement.getParserForType())
-                                .parseFrom(placement.toByteArray()));
-            }
+            // A placement and work keep their unknown fields.
+            view.getHeader()
+                    .copyFrom(DiscardUnknownFieldsParser.wrap(CustomerHeader.parser())
+                            .parseFrom(view.getHeader().toMessage().toByteArray()));
             assertSameFields(DiscardUnknownFieldsParser.wrap(Change.parser()).parseFrom(bytes), view);
         }
         assertThat(rejectedCount).isBetween(2_000, 18_000);
@@ -124,7 +122,11 @@ class ChangeViewTest {
                 .setRequestOffsetMillis(drawNumber())
                 .setGeneration((int) drawNumber())
                 .setHasUnfinishedMoves(random.nextBoolean())
-                .setClockReading(drawNumber());
+                .setClockReading(drawNumber())
+                .setCommitTime(drawNumber());
+        if (random.nextBoolean()) {
+            change.getHeaderBuilder().getWorkBuilder().setDueTime(drawNumber());
+        }
         if (random.nextBoolean()) {
             change.getHeaderBuilder().getPlacementBuilder().setEpoch(drawNumber());
         }

@@ -142,6 +142,10 @@ final class RecordWriter {
         return headerCache.getQuarantinedCustomers();
     }
 
+    List<Digest> listCustomersWithWork(Digest first, Digest last) {
+        return headerCache.listCustomersWithWork(first, last);
+    }
+
     List<Digest> listCustomersWithUnfinishedMoves() {
         return List.copyOf(unfinishedMoves);
     }

@@ -350,6 +350,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public List<Digest> listCustomersWithWork(Digest first, Digest last) {
+        return writer.listCustomersWithWork(first, last);
+    }
+
+    @Override
     public List<Digest> listCustomersWithUnfinishedMoves() {
         return writer.listCustomersWithUnfinishedMoves();
     }

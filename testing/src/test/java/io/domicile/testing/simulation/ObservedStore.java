@@ -226,6 +226,11 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public List<Digest> listCustomersWithWork(Digest first, Digest last) {
+        return delegate.listCustomersWithWork(first, last);
+    }
+
+    @Override
     public List<Digest> listCustomersWithUnfinishedMoves() {
         return delegate.listCustomersWithUnfinishedMoves();
     }

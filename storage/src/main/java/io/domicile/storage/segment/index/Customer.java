@@ -2,6 +2,7 @@ package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Work;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
@@ -40,6 +41,10 @@ public final class Customer {
     long latestRequestMillis;
     long requestOffsetMillis;
     long clockReading;
+    long commitTime;
+
+    @Nullable
+    Work work;
 
     /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #isPresent}. */
     @Nullable
@@ -67,7 +72,7 @@ public final class Customer {
     /** The length and the head of the list of the customer's entries in the record cache. */
     public long cacheEntries;
 
-    /** The flags, the prefix tag and the unsorted bytes, which keeps the object at 152 bytes. Only the shard's thread writes it. */
+    /** The flags, the prefix tag and the unsorted bytes, which keeps the object small. Only the shard's thread writes it. */
     private int state;
 
     private float shadowedBytes;

@@ -5,16 +5,20 @@ import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantinedCustomer;
+import io.domicile.protocol.wire.Work;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,8 @@ public final class HeaderCache {
 
     /** Never evicted. */
     private final NavigableMap<Digest, QuarantinedCustomer> quarantinedCustomers = new TreeMap<>();
+
+    private final NavigableSet<Digest> customersWithWork = new TreeSet<>();
 
     /** Placements may take {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
     private final long capacityBytes;
@@ -70,7 +76,12 @@ public final class HeaderCache {
         return Collections.unmodifiableNavigableMap(quarantinedCustomers);
     }
 
+    public List<Digest> listCustomersWithWork(Digest first, Digest last) {
+        return List.copyOf(customersWithWork.subSet(first, true, last, true));
+    }
+
     public void removeHeader(Customer customer) {
+        putWork(customer, null);
         quarantinedCustomers.remove(customer.getDigest());
         customer.setPresent(false);
         customerCount--;
@@ -90,6 +101,8 @@ public final class HeaderCache {
         customer.latestRequestMillis = header.getLatestRequestMillis();
         customer.requestOffsetMillis = header.getRequestOffsetMillis();
         customer.clockReading = header.getClockReading();
+        customer.commitTime = header.getCommitTime();
+        putWork(customer, header.getWork());
         customer.setHasUnfinishedMoves(header.hasUnfinishedMoves());
         customer.setHasPlacement(header.hasPlacement());
         if (!Objects.equals(header.getPlacement(), customer.placement)) {
@@ -115,8 +128,22 @@ public final class HeaderCache {
                 .setLatestRequestMillis(customer.latestRequestMillis)
                 .setRequestOffsetMillis(customer.requestOffsetMillis)
                 .setClockReading(customer.clockReading)
+                .setCommitTime(customer.commitTime)
+                .setWork(customer.work)
                 .setHasUnfinishedMoves(customer.hasUnfinishedMoves())
                 .setPlacement(customer.hasPlacement() ? customer.placement : null);
+    }
+
+    private void putWork(Customer customer, @Nullable Work work) {
+        if (work != null) {
+            if (customer.work == null) {
+                customersWithWork.add(customer.getDigest());
+            }
+            customer.work = work;
+        } else if (customer.work != null) {
+            customersWithWork.remove(customer.getDigest());
+            customer.work = null;
+        }
     }
 
     private void putPlacement(Customer customer, Placement placement) {
