@@ -206,7 +206,7 @@ final class CopyReceiver {
         inFlight = null;
         task.cancelTask();
         if (importing != null) {
-            customers.discardImport(importing);
+            partition.getApplier().discardImport(importing);
             importing = null;
         }
     }
@@ -275,27 +275,27 @@ final class CopyReceiver {
         importStartMillis = clock.getRecentMillis();
         if (!chunk.getDelta()) {
             counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() ? 1 : 0);
-            return customers.beginImport(digest, chunk.getGeneration());
+            return partition.getApplier().beginImport(digest, chunk.getGeneration());
         }
         counters.count(Counter.DELTAS_RECEIVED);
         return position.hasBase()
                 && position.getBase().getGeneration() == chunk.getGeneration()
-                && customers.beginDeltaImport(digest, position.getBase());
+                && partition.getApplier().beginDeltaImport(digest, position.getBase());
     }
 
     private void importChunk(CustomerPosition position, CustomerChunk chunk, RecordStore.SortedMutations mutations) {
         Digest digest = Positions.getDigest(position);
         boolean accepted = !chunk.getUnavailable()
                 && (digest.equals(importing) || beginImport(digest, position, chunk))
-                && customers.addToImport(digest, mutations);
+                && partition.getApplier().addToImport(digest, mutations);
         importing = accepted && !chunk.hasHeader() ? digest : null;
         if (importing == null) {
             pendingCopies.remove(digest);
         }
         if (!accepted) {
-            customers.discardImport(digest);
+            partition.getApplier().discardImport(digest);
         } else if (chunk.hasHeader()) {
-            partition.installImport(digest, chunk.getHeader());
+            partition.getApplier().installImport(digest, chunk.getHeader());
         }
     }
 

@@ -168,7 +168,7 @@ final class Repair {
                 && (Customers.isResident(local) || local.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED);
         boolean isInRecovery = incarnations.findPlan(partition.getIndex()) != null;
         if (!hasEarlierState || !isInRecovery) {
-            partition.adoptDamagedHeader(digest, header);
+            partition.getApplier().adoptDamagedHeader(digest, header);
             return;
         }
         CustomerHeader.Builder adopted = header.toBuilder();
@@ -177,7 +177,7 @@ final class Repair {
             // The other replicas have reconciled the customer, and may have served its newer state since.
             adopted.getPlacementBuilder().setHasGap(!digest.isCatalog());
         }
-        partition.rollBackRecords(digest, adopted.build());
+        partition.getApplier().rollBackRecords(digest, adopted.build());
     }
 
     private boolean areReplicasExhausted(Digest digest, Adoption adoption) {

@@ -23,7 +23,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The applied state of a shard's customers. Every change goes through here, so that copies in progress see it. */
+/**
+ * The applied state of a shard's customers. Only a {@link PartitionApplier} changes it, and always through this class, so
+ * that copies in progress see every change.
+ */
 public final class Customers {
     /** The changes that a shard retains for all its damaged customers together. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
@@ -188,8 +191,7 @@ public final class Customers {
         }
     }
 
-    /** Starts an import. Returns false if a tombstone covers {@code generation}. */
-    public boolean beginImport(Digest digest, int generation) {
+    boolean beginImport(Digest digest, int generation) {
         discardImport(digest);
         if (generation < getHeader(digest).getGeneration()) {
             return false;
@@ -198,8 +200,7 @@ public final class Customers {
         return true;
     }
 
-    /** Starts to import a delta from an earlier result of {@link #findDeltaBase}, or returns false if it no longer fits. */
-    public boolean beginDeltaImport(Digest digest, DeltaBase base) {
+    boolean beginDeltaImport(Digest digest, DeltaBase base) {
         discardImport(digest);
         if (base.getGeneration() != getHeader(digest).getGeneration() || !store.acceptsDelta(digest)) {
             return false;
@@ -208,8 +209,7 @@ public final class Customers {
         return true;
     }
 
-    /** Returns false if the customer has no import, because an erasure has discarded it, or a delta for damaged records. */
-    public boolean addToImport(Digest digest, RecordStore.SortedMutations mutations) {
+    boolean addToImport(Digest digest, RecordStore.SortedMutations mutations) {
         OpenImport open = imports.get(digest);
         if (open != null) {
             open.records().add(mutations);
@@ -217,7 +217,7 @@ public final class Customers {
         return open != null && !(open.isDelta() && isDamaged(digest));
     }
 
-    public void discardImport(Digest digest) {
+    void discardImport(Digest digest) {
         OpenImport open = imports.remove(digest);
         if (open != null) {
             open.records().discard();

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
 
@@ -20,6 +21,21 @@ import java.util.SequencedCollection;
  */
 final class GapRepair {
     private GapRepair() {}
+
+    /** Lists a change for each gap of a customer that the group of {@code home} owns. */
+    static List<Change> listRepairs(Customers customers, HeldChanges heldChanges, int home) {
+        List<Change> repairs = new ArrayList<>();
+        heldChanges.getAll().forEach((digest, held) -> {
+            CustomerHeader header = customers.getHeader(digest);
+            if (header.getPlacement().getHome() == home) {
+                repairs.add(
+                        heldChanges.getDetached().contains(held.getFirst())
+                                ? createDetachedRepair(header, held)
+                                : createRepair(header, held));
+            }
+        });
+        return repairs;
+    }
 
     /** Returns the change that follows {@code previous} and releases at least the first of {@code held}. */
     static Change createRepair(CustomerHeader previous, SequencedCollection<Held> held) {

@@ -6,6 +6,7 @@ import io.domicile.core.raft.DiskCapacity;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.raft.RaftSettings;
+import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.LocalShard;
@@ -13,6 +14,7 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
+import java.util.List;
 
 /** Builds Raft groups on a shard's clock, write-ahead log and peers. */
 public final class GroupFactory {
@@ -63,12 +65,11 @@ public final class GroupFactory {
                 Math.max(MIN_BACKLOG_ENTRY_COUNT, settings.chunkBytes() / TYPICAL_ENTRY_BYTES));
     }
 
-    EntryPrefetcher getPrefetcher() {
-        return partitions.getPrefetcher();
-    }
-
-    long getRetainedLogBytes() {
-        return raftSettings.retainedLogBytes();
+    PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier) {
+        return new PartitionLogs(groups, applier, partitions.getPrefetcher(), raftSettings.retainedLogBytes(), () -> {
+            counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
+            listener.compactLogs();
+        });
     }
 
     void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry) {

@@ -144,11 +144,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     void announceDeferredEntries() {
-        partition.announceEntries(getGroup());
+        partition.getLogs().announceEntries(getGroup());
     }
 
     void applyDeferredEntries() {
-        partition.applyCommitted(getGroup());
+        partition.getLogs().applyCommitted(getGroup());
     }
 
     /**
@@ -158,10 +158,10 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public void applyCommitted() {
         RaftGroup group = getGroup();
-        long processedIndex = partition.getProcessedIndex(group);
+        long processedIndex = partition.getLogs().getProcessedIndex(group);
         boolean isLeader = group.getLeader() != null;
         boolean mayDefer = isLeader
-                ? partition.getProposals(group).startsAt(processedIndex + 1)
+                ? partition.getLogs().getProposals(group).startsAt(processedIndex + 1)
                 : processedIndex >= lastUrgentIndex || group.getCommitIndex() < firstUrgentIndex;
         boolean isUnlimited = getMaxBatchBytes() == Long.MAX_VALUE;
         if (mayDefer && isUnlimited && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
@@ -170,7 +170,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
                     .addEntries(this, group.getCommitIndex() - Math.max(processedIndex, lastDeferredIndex));
             lastDeferredIndex = group.getCommitIndex();
         } else {
-            partition.applyCommitted(group);
+            partition.getLogs().applyCommitted(group);
         }
     }
 
@@ -194,10 +194,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
                 || entry.getChange().getHeader().hasPlacement()
                 || entry.getSizeBytes() > MAX_DEFERRED_ENTRY_BYTES) {
             long index = getGroup().getLastIndex() + 1;
-            firstUrgentIndex = partition.getProcessedIndex(getGroup()) >= lastUrgentIndex ? index : firstUrgentIndex;
+            firstUrgentIndex =
+                    partition.getLogs().getProcessedIndex(getGroup()) >= lastUrgentIndex ? index : firstUrgentIndex;
             lastUrgentIndex = index;
         }
-        return partition.filterErased(entry);
+        return partition.getEntryFilter().filterErased(entry);
     }
 
     @Override
@@ -216,7 +217,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         RaftGroup group = getGroup();
         PartitionEntry entry = new PartitionEntry();
         for (long each = Math.max(index, group.getBaseIndex() + 1); each <= group.getLastIndex(); each++) {
-            partition.discardEntry(entry.wrap(group.readEntry(each, new Slice())));
+            if (partition.getEntryFilter().needsPurgeIfDiscarded(entry.wrap(group.readEntry(each, new Slice())))) {
+                listener.requestFullPurge();
+            }
         }
     }
 

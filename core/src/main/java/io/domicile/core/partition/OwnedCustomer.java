@@ -286,7 +286,7 @@ public final class OwnedCustomer {
     }
 
     public void propose(Slice encodedChange, Completion completion) {
-        PartitionEntry entry = partition.getEntryView().wrapChange(leader.getTerm(), encodedChange);
+        PartitionEntry entry = partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange);
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
         if (change.isClear() ? !change.getHeader().hasPlacement() : raisesGeneration) {
@@ -308,6 +308,6 @@ public final class OwnedCustomer {
     }
 
     private Proposals getProposals() {
-        return partition.getProposals(group);
+        return partition.getLogs().getProposals(group);
     }
 }

@@ -118,7 +118,7 @@ public final class Router {
         Leader leader = group.getLeader();
         if (customer.getHeader().getSequence() < task.minSequence && partition.isLeadingAnyGroup()) {
             // A release to a group that this replica leads may be on its way, or the old leader may be cut off.
-            if (getWaitedMillis(task) >= Partition.COPY_DELAY_MILLIS) {
+            if (getWaitedMillis(task) >= GapCopies.COPY_DELAY_MILLIS) {
                 partition.requestCopy(task.getDigest(), task.minSequence);
             }
             deferTask(task, task.getDigest());
@@ -137,7 +137,7 @@ public final class Router {
         } else if (!isLoaded(task)) {
             deferTask(task, task);
         } else if (tryExecute(task, leader)) {
-            partition.countWork();
+            partition.countRequest();
         } else if (customer.needsQuorum()) {
             task.needsQuorum = true;
             dispatch(task);
@@ -155,7 +155,7 @@ public final class Router {
         boolean mayRead = task.readsOnlyRecords()
                 && Customers.isResident(customer.getPlacement())
                 && leader.mayReadBeforeCommit(
-                        customer.getPartition().getProcessedIndex(customer.getGroup()), task.digestLow);
+                        customer.getPartition().getLogs().getProcessedIndex(customer.getGroup()), task.digestLow);
         counters.count(Counter.READS_BEFORE_FIRST_COMMIT, mayRead && leader.hasLease() ? 1 : 0);
         return mayRead;
     }

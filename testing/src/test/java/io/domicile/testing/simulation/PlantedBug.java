@@ -48,7 +48,7 @@ enum PlantedBug {
             Invariant.ONE_HOME,
             Invariant.HISTORY),
     SKIPPED_SEQUENCE_GAP(
-            "core.partition.Partition",
+            "core.partition.PartitionApplier",
             "(followsGap(change, previous) && !change.isClear())",
             "false",
             Invariant.ONE_HOME,

@@ -1,0 +1,46 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/** Decides when a gap in a customer's history is filled by a copy from a peer instead of another log. */
+final class GapCopies {
+    /** How long a gap may stay open before the customer is copied from a peer. */
+    static final long COPY_DELAY_MILLIS = 60;
+
+    /** The same while the replica catches up and serves nobody. Its three logs are then seconds apart. */
+    private static final long CATCH_UP_COPY_DELAY_MILLIS = 5_000;
+
+    private final LocalClock clock;
+    private final List<RaftGroup> groups;
+    private final HeldChanges heldChanges;
+
+    /** Until this time, the backlog that the replica has deferred is expected to fill its gaps. */
+    private long copyStartMillis;
+
+    GapCopies(LocalClock clock, List<RaftGroup> groups, HeldChanges heldChanges) {
+        this.clock = clock;
+        this.groups = groups;
+        this.heldChanges = heldChanges;
+    }
+
+    void postponeCopies() {
+        copyStartMillis = clock.getNowMillis() + CATCH_UP_COPY_DELAY_MILLIS;
+    }
+
+    /** Visits each customer whose gap has stayed open, with the sequence number that its copy needs. */
+    void visitDueCopies(ObjLongConsumer<Digest> visitor) {
+        boolean isCatchingUp = groups.stream().allMatch(group -> group.getLeader() == null)
+                && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
+        long nowMillis = clock.getNowMillis();
+        long beforeMillis = nowMillis - (isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS);
+        if (isCatchingUp && nowMillis < copyStartMillis) {
+            beforeMillis = Long.MIN_VALUE;
+        }
+        // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
+        heldChanges.forEachGap(beforeMillis, nowMillis - COPY_DELAY_MILLIS, visitor);
+    }
+}
