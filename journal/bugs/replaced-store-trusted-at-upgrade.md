@@ -89,5 +89,6 @@ confirmation, although `UpgradeIT` requires an upgrade without an operator after
 Requiring the manifests to be the newest files was rejected on paper, because the order of a copy is arbitrary.
 
 **Fix.** The exemption is deleted: a refusal costs one `touch`, and trust can lose writes. Verifying the store against the peers would need all three regions.
+Two runs of `UpgradeFirstReleaseIT` refused 0 of 18 healthy nodes. They kill the nodes soon after a write, so a long idle time before the stop is unmeasured.
 
 **Tests.** In `TrustMarkerTest`: `restoreThatEndsWithDeletionBesideLegacyMarkerIsRecognized` and `storeThatWasCleanedBesideLegacyMarkerIsUpgradedAfterConfirmation`.
