@@ -55,7 +55,15 @@ final class Destination {
                         message, BorderMessage.newBuilder().setErasureNoticeReply(ErasureNotice.getDefaultInstance()));
             }
         };
-        if (customer.getPlacement().getErasingJurisdictionsList().contains(sender)) {
+        Placement.Builder placement = customer.getPlacement().toBuilder();
+        if (!placement.getErasingJurisdictionsList().contains(sender)) {
+            placement.addErasingJurisdictions(sender);
+        }
+        ErasureNotice notice = message.getErasureNotice();
+        if (notice.hasIncarnation() && !placement.getErasedIncarnationsList().contains(notice.getIncarnation())) {
+            placement.addErasedIncarnations(notice.getIncarnation());
+        }
+        if (placement.build().equals(customer.getPlacement())) {
             acknowledge.complete(true);
             return;
         }
@@ -65,8 +73,7 @@ final class Destination {
         }
         counters.count(Counter.ERASURES_WITNESSED);
         Change.Builder change = customer.createChange();
-        change.getHeaderBuilder()
-                .setPlacement(customer.getPlacement().toBuilder().addErasingJurisdictions(sender));
+        change.getHeaderBuilder().setPlacement(placement);
         customer.propose(change, acknowledge);
     }
 

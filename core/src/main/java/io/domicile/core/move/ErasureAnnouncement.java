@@ -3,6 +3,7 @@ package io.domicile.core.move;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Topology;
@@ -76,7 +77,10 @@ final class ErasureAnnouncement {
                         witness,
                         customer.getDigest(),
                         customer.getDigest().getInitialHome(),
-                        BorderMessage.newBuilder().setErasureNotice(ErasureNotice.getDefaultInstance()),
+                        BorderMessage.newBuilder()
+                                .setErasureNotice(ErasureNotice.newBuilder()
+                                        .setIncarnation(Floors.getIncarnation(
+                                                customer.getHeader().getVersion()))),
                         sendCount);
             }
             nextSendMillis = clock.getNowMillis() + ReplyTimer.computeRetryMillis(++sendCount);

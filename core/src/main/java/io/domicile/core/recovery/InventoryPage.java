@@ -38,6 +38,7 @@ final class InventoryPage {
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
     private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
     private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
+    private final Map<Digest, Set<Integer>> erasedIncarnations = new TreeMap<>();
     private final Map<Digest, Set<String>> jurisdictionsWithoutHeader = new TreeMap<>();
     private final Map<Digest, Set<String>> jurisdictionsWithoutHint = new TreeMap<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
@@ -103,6 +104,10 @@ final class InventoryPage {
     /** Returns the other jurisdictions that report their own erasure of {@code digest}. */
     Set<String> getErasingJurisdictions(Digest digest) {
         return erasingJurisdictions.getOrDefault(digest, Set.of());
+    }
+
+    Set<Integer> getErasedIncarnations(Digest digest) {
+        return erasedIncarnations.getOrDefault(digest, Set.of());
     }
 
     /** Returns the other jurisdictions that have no header for {@code digest}, if the query has named it. */
@@ -203,6 +208,7 @@ final class InventoryPage {
         for (WitnessedErasure erasure : reply.getErasuresList()) {
             Digest digest = new Digest(erasure.getDigestHigh(), erasure.getDigestLow());
             (erasure.getByRequester() ? erasures.local() : erasures.foreign()).add(digest);
+            erasedIncarnations.computeIfAbsent(digest, _ -> new TreeSet<>()).addAll(erasure.getIncarnationsList());
             if (erasure.getBySender()) {
                 erasingJurisdictions
                         .computeIfAbsent(digest, _ -> new TreeSet<>())

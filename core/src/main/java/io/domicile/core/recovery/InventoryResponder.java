@@ -9,6 +9,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -19,7 +20,6 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
-import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
@@ -179,14 +179,16 @@ final class InventoryResponder {
                     && !(header.getPlacement().getNeedsWitness()
                             && query.partition().isReconciling());
             if (isErasedHere || !erasingJurisdictions.isEmpty()) {
-                WitnessedErasure erasure = WitnessedErasure.newBuilder()
+                WitnessedErasure.Builder erasure = reply.addErasuresBuilder()
                         .setDigestHigh(entry.digest().high())
                         .setDigestLow(entry.digest().low())
                         .setByRequester(erasingJurisdictions.contains(requester))
                         .setBySender(isErasedHere)
-                        .build();
-                reply.addErasures(erasure);
-                remainingBytes -= erasure.getSerializedSize();
+                        .addAllIncarnations(header.getPlacement().getErasedIncarnationsList());
+                if (isErasedHere) {
+                    erasure.addIncarnations(Floors.getIncarnation(header.getVersion()));
+                }
+                remainingBytes -= erasure.build().getSerializedSize();
             }
             if (remainingBytes <= 0) {
                 last = entry.digest();
@@ -245,9 +247,6 @@ final class InventoryResponder {
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLost(placement.getLost())
-                .setHasAmbiguousErasure(placement
-                        .getQuarantineReasonsList()
-                        .contains(QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE))
                 .setLocationAttempt(location.attempt());
         placement.getMoveSourcesList().stream()
                 .filter(source -> !source.getJurisdiction().equals(requester))

@@ -432,12 +432,8 @@ final class Reconciliation {
         return Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
     }
 
-    /**
-     * Finds the home that the id has got since a restored erasure, which all jurisdictions had forgotten. It can have a new
-     * customer.
-     */
-    private static @Nullable ForeignRecord findHomeAfterErasure(
-            Digest digest, CustomerHeader header, InventoryPage complete) {
+    /** Returns whether the id has got a home since a restored erasure, which all jurisdictions had forgotten. */
+    private static boolean isServedAfterErasure(Digest digest, CustomerHeader header, InventoryPage complete) {
         Placement placement = header.getPlacement();
         Set<String> erasingJurisdictions = complete.getErasingJurisdictions(digest);
         boolean hasErasure = placement.getErased()
@@ -454,7 +450,7 @@ final class Reconciliation {
                         && newest.isResident()
                         && newest.location().attempt() > placement.getAttempt()
                         && !erasingJurisdictions.contains(newest.jurisdiction()))
-                .orElse(null);
+                .isPresent();
     }
 
     /**
@@ -586,25 +582,21 @@ final class Reconciliation {
         // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
         Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());
         erasingJurisdictions.addAll(complete.getErasingJurisdictions(digest));
-        if (erasingJurisdictions.isEmpty()
-                && (erasures.foreign().contains(digest) || witnessed.foreign().contains(digest))) {
-            erasingJurisdictions.add(UNKNOWN_JURISDICTION);
-        }
-        ForeignRecord laterHome = findHomeAfterErasure(digest, header, complete);
-        if (laterHome != null) {
+        Set<Integer> erasedIncarnations = new TreeSet<>(header.getPlacement().getErasedIncarnationsList());
+        erasedIncarnations.addAll(complete.getErasedIncarnations(digest));
+        boolean isServedAfterErasure = isServedAfterErasure(digest, header, complete);
+        if (isServedAfterErasure) {
             resolver.dropErasure();
-            erasingJurisdictions.clear();
-            if (laterHome.summary().getHasAmbiguousErasure()) {
-                // That home can lose its mark, and must then find the erasure again.
-                erasingJurisdictions.add(UNKNOWN_JURISDICTION);
-            }
+        }
+        if (erasingJurisdictions.isEmpty()
+                && (isServedAfterErasure
+                        || erasures.foreign().contains(digest)
+                        || witnessed.foreign().contains(digest))) {
+            erasingJurisdictions.add(UNKNOWN_JURISDICTION);
         }
         boolean hasErasure = wasErased || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
         RestoredCopy copy = new RestoredCopy(localShard.getJurisdiction().name(), header, records);
-        boolean hasErasedHomeAbroad = !complete.getErasingJurisdictions(digest).isEmpty();
-        resolver.setProofs(
-                !hasErasure || copy.provesErasure(customers.getStore(), digest, hasErasedHomeAbroad),
-                copy.provesDeparture());
+        resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
         if (Customers.isResident(change.getHeader())) {
             copy.markUnprovenResident(
@@ -624,7 +616,7 @@ final class Reconciliation {
             return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
-        if ((wasErased || laterHome != null)
+        if ((wasErased || isServedAfterErasure)
                 && !hint.isEmpty()
                 && !complete.getErasingJurisdictions(digest).contains(hint)) {
             markedCustomers.addUnrepeatedErasure(digest, hint);
@@ -640,6 +632,8 @@ final class Reconciliation {
                 .getPlacementBuilder()
                 .clearErasingJurisdictions()
                 .addAllErasingJurisdictions(erasingJurisdictions)
+                .clearErasedIncarnations()
+                .addAllErasedIncarnations(erasedIncarnations)
                 .clearLostDiskJurisdictions();
         if (placement.getResidence() != Residence.RESIDENCE_ABSENT
                 || placement.getLost()

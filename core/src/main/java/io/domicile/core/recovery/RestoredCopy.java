@@ -1,19 +1,15 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
-import io.domicile.protocol.wire.StoredRecord;
-import io.domicile.storage.DamagedCustomerException;
-import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What is proven about the local records of a customer. {@link CustomerResolver} decides only where the id lives. A recovery
@@ -38,24 +34,16 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
     }
 
     /**
-     * Returns whether a known erasure of {@code digest} is that of these records. Only a recovery lets an id be created
-     * twice. So they must precede every recovery, and the erasure must not be that of a home that has forgotten their move.
+     * Returns whether a known erasure is that of these records, since no recovery lies between them. The operator's files and
+     * the notices of release 0.3.0 state no incarnation, and count as erasures from before the first recovery.
      */
-    boolean provesErasure(RecordStore store, Digest digest, boolean hasErasedHomeAbroad) {
-        if (!hasRecords(header)) {
-            return true;
-        }
-        if (Quarantine.isDuplicate(header.getPlacement()) || (hasErasedHomeAbroad && header.getGeneration() > 0)) {
-            return false;
-        }
-        try {
-            // Its version is that of the creation, or 0 before release 0.2.0 and after a restore.
-            StoredRecord id = store.getRecord(digest, SystemKeys.CUSTOMER_ID);
-            return Floors.getIncarnation(id == null || id.getVersion() == 0 ? header.getVersion() : id.getVersion())
-                    == 0;
-        } catch (DamagedCustomerException _) {
-            return Floors.getIncarnation(header.getVersion()) == 0;
-        }
+    boolean provesErasure(Set<Integer> erasedIncarnations) {
+        int incarnation = Floors.getIncarnation(header.getVersion());
+        return !hasRecords(header)
+                || (!Quarantine.isDuplicate(header.getPlacement())
+                        && (erasedIncarnations.isEmpty()
+                                ? incarnation == 0
+                                : erasedIncarnations.contains(incarnation)));
     }
 
     /**

@@ -35,6 +35,7 @@ class BorderRulesTest {
                         "inventory_reply.customers.moves: repeated MESSAGE",
                         "inventory_reply.customers.other_source_attempts: repeated UINT32",
                         "inventory_reply.erasures: repeated MESSAGE",
+                        "inventory_reply.erasures.incarnations: repeated UINT32",
                         "inventory_reply.unknown_digests: repeated FIXED64",
                         "inventory_reply.digests_without_hint: repeated FIXED64");
     }

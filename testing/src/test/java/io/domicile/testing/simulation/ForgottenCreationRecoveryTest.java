@@ -184,8 +184,8 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(US));
             recoverBackups(script, takeBackups(script).get(EU));
 
-            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
-                    .isTrue();
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(EU, "key")).isEqualTo("new");
             assertThat(script.cluster.getRecoveryOperator(US).listReports())
                     .flatMap(report -> report.status().getRecovery().getUnrepeatedErasuresList())
                     .containsOnly(script.customer.digest().toString());
@@ -204,8 +204,8 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(BR));
             recoverBackups(script, takeBackups(script).get(EU));
 
-            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
-                    .isTrue();
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
 
@@ -221,13 +221,13 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(BR));
             recoverBackups(script, takeBackups(script).get(US));
 
-            assertThat(script.call(US, script.createGet("key")).hasTransaction())
-                    .isTrue();
+            QuarantineSteps.releaseCustomer(script, US, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(US, "key")).isEqualTo("new");
         });
     }
 
     @Test
-    void concurrentRecoveryCopiesNoSupersededErasureNotice() {
+    void noticeThatConcurrentRecoveryCopiesErasesNoNewCustomer() {
         runScript((script, older) -> {
             moveCustomer(script, US, EU);
             checkErasureFinishes(script, EU);
@@ -237,13 +237,13 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(US), takeBackups(script).get(BR));
             recoverBackups(script, takeBackups(script).get(EU));
 
-            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
-                    .isTrue();
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
 
     @Test
-    void recoveryWithoutHeaderCopiesNoSupersededErasureNotice() {
+    void noticeThatRecoveryWithoutHeaderCopiesErasesNoNewCustomer() {
         FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), ShardSettings.DEFAULT, script -> {
             List<Backup> older = takeBackups(script);
             createCustomer(script, "old");
@@ -255,7 +255,7 @@ class ForgottenCreationRecoveryTest {
                     script, US, newer.get(US).snapshots(), true);
             script.waitUntil(
                     () -> script.listGroups(script.getNode(US, 0)).stream().anyMatch(GroupStatus::getReconciling));
-            // us cannot drop its notice without the inventory of eu, so br reads it first.
+            // us cannot reconcile without the inventory of eu, so br reads its notice first.
             script.cutLinks((from, to) -> from.jurisdiction == EU && to.jurisdiction == US);
             script.cluster.environment.events.scheduleMillis(15_000, script::healLinks);
 
@@ -263,8 +263,8 @@ class ForgottenCreationRecoveryTest {
             script.recoverJurisdiction(US, endLoss);
             recoverBackups(script, takeBackups(script).get(EU));
 
-            assertThat(script.call(EU, script.createGet("key")).hasTransaction())
-                    .isTrue();
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(EU, "key")).isEqualTo("new");
         });
     }
 

@@ -359,6 +359,7 @@ final class PlacementTracker {
         return placement.getErasingJurisdictionsCount() > 0
                 && placement.toBuilder()
                         .clearErasingJurisdictions()
+                        .clearErasedIncarnations()
                         .clearHome()
                         .build()
                         .equals(Placement.getDefaultInstance());

@@ -132,11 +132,28 @@ class QuarantineRecoveryTest {
     }
 
     @Test
+    void erasureOfNewCustomerDoesNotEraseRestoredOneThatNeverMoved() {
+        FaultScript.runWithoutCustomer(script -> {
+            Backup beforeCreation = takeBackups(script).get(EU);
+            createCustomer(script, "old");
+            Backup afterCreation = takeBackups(script).get(EU);
+            recoverBackups(script, beforeCreation);
+            createCustomer(script, "new");
+            checkErasureFinishes(script, EU);
+
+            recoverBackups(script, afterCreation);
+
+            releaseCustomer(script, EU, QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
     void recoveredWitnessesKeepErasureOfQuarantinedCustomer() {
         FaultScript.runWithoutCustomer(script -> {
-            recoverBackups(script, takeBackups(script).get(EU));
             createCustomer(script, "erased");
             Backup beforeErasure = takeBackups(script).get(EU);
+            recoverBackups(script, beforeErasure);
             checkErasureFinishes(script, EU);
             recoverBackups(script, beforeErasure);
             checkQuarantine(script, EU, QUARANTINE_REASON_AMBIGUOUS_ERASURE);

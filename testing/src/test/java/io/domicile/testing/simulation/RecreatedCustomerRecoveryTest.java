@@ -36,15 +36,15 @@ class RecreatedCustomerRecoveryTest {
     }
 
     @Test
-    void quarantinesLaterErasureThatOnlyNoticeShows() {
-        runScript((script, _) -> checkLaterErasureIsNotServed(script));
+    void repeatsLaterErasureThatOnlyNoticeShows() {
+        runScript((script, _) -> checkLaterErasureIsRepeated(script));
     }
 
     @Test
-    void quarantinesLaterErasureOfIdThatHasEarlierNotice() {
+    void repeatsLaterErasureOfIdThatHasEarlierNotice() {
         runScript((script, _) -> {
             sendErasureNotice(script);
-            checkLaterErasureIsNotServed(script);
+            checkLaterErasureIsRepeated(script);
         });
     }
 
@@ -73,14 +73,14 @@ class RecreatedCustomerRecoveryTest {
         assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
     }
 
-    private static void checkLaterErasureIsNotServed(FaultScript script) {
+    private static void checkLaterErasureIsRepeated(FaultScript script) {
         List<Backup> newer = takeBackups(script);
         script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         checkErasureFinishes(script, US);
 
         recoverBackups(script, newer.get(EU), newer.get(US));
 
-        eraseQuarantinedCustomer(script);
+        assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
     }
 
     /** Leaves br in the state in which version 0.2.0 let eu create an id again. This version refuses that creation. */
