@@ -77,6 +77,23 @@ class SegmentStoreDeltaTest {
         assertThat(slices).hasSizeLessThan(replica.readSlices(0, 16 << 10).size() / 8);
     }
 
+    /** In the newer run, a seek to any "key" lands in the extent of "document". */
+    @Test
+    void deltaSkipsOlderExtentsBesideLargeRecord() {
+        Replica replica = new Replica(1, new SegmentStoreSettings(1 << 20, 32 << 10, 1024, 1 << 20, 16, 1 << 20, 0));
+        replica.applyChange(IntStream.range(0, 5_000)
+                .mapToObj(index -> createRecord("key" + index, "v".repeat(100)))
+                .toList());
+        replica.checkpointAndRestart();
+        replica.applyChange(List.of(createRecord("document", "v".repeat(40 << 10)), createRecord("z", "1")));
+        replica.checkpointAndRestart();
+        replica.applyChange(List.of(createRecord("key2500", "new")));
+
+        List<List<StoredRecord>> slices = replica.readSlices(3, 16 << 10);
+        assertThat(slices.stream().flatMap(List::stream)).hasSize(1);
+        assertThat(slices.size()).isLessThan(replica.readSlices(0, 16 << 10).size() / 8);
+    }
+
     /** Returns the number of deltas. The third replica copies from the second, so imported deletions must pass on. */
     private static int runRandomHistory(long seed) {
         SplittableRandom random = new SplittableRandom(seed);

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * each such extent but the last, so that no call reads more than two extents and the caller has a key to resume at.
  */
 final class NewerExtentCursor implements RecordCursor {
+    /**
+     * A large record counts only when the scan passes it. Every slice that starts near its extent opens that extent
+     * again, and would otherwise end after one record.
+     */
+    private static final int MAX_CHARGED_BLOCK_BYTES = 2 << 10;
+
     private final ExtentReader reader;
     private final long[] extents;
     private final int runEnd;
@@ -51,7 +57,8 @@ final class NewerExtentCursor implements RecordCursor {
             RunCursor cursor = new RunCursor(reader, extents, extentIndex, nextExtentIndex, startKey, false);
             record = isSkipped ? cursor.readNextKey() : cursor.readNext();
             extentCursor = isSkipped ? null : cursor;
-            onSkip.accept(isSkipped ? extent.getBlockEnd(0) : 0);
+            onSkip.accept(
+                    isSkipped ? Math.min(extent.getBlockEnd(0), extent.getBlockStart(0) + MAX_CHARGED_BLOCK_BYTES) : 0);
         }
         return record;
     }
