@@ -34,7 +34,7 @@ class DiskIdentityTest extends ClusterFixture {
 
         assertThatThrownBy(nodes.startNode(NODE)::awaitTermination)
                 .hasMessageContaining("disk %016x of node eu-3-0 was retired", diskId)
-                .hasMessageContaining("start the node with an empty one");
+                .hasMessageContaining("Start the node with an empty data directory");
 
         Files.move(dataDirectory, cluster.getFile("retired"));
         nodes.startNode(NODE);

@@ -53,10 +53,14 @@ class DomicileServerTest extends ClusterFixture {
                         .get("home")
                         .asText())
                 .isEqualTo("eu-2");
-        assertThat(nodes.sendRequest("eu-app", "PUT", CUSTOMER + "/records/SECRET/balance", "500")
-                        .headers()
-                        .firstValue("ETag"))
-                .contains("\"1\"");
+        String balancePath = CUSTOMER + "/records/SECRET/balance";
+        String entityTag = nodes.sendRequest("eu-app", "PUT", balancePath, "500")
+                .headers()
+                .firstValue("ETag")
+                .orElseThrow();
+        assertThat(entityTag).matches("\"[1-9][0-9]*\"");
+        assertThat(nodes.sendRequest("eu-app", "GET", balancePath, "").headers().firstValue("ETag"))
+                .contains(entityTag);
         JsonNode firstResult = parseBody(200, sendPayment("eu-app", "SECRET-1"));
         assertThat(parseBody(200, sendPayment("eu-app", "SECRET-1"))).isEqualTo(firstResult);
         assertThat(parseBody(412, sendPayment("eu-app", "SECRET-2")).get("operation_index"))
