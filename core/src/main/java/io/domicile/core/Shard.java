@@ -192,6 +192,11 @@ public final class Shard {
         components.loopScheduler.runSlice(spareNanos);
     }
 
+    /** Passes the name of each step of {@link #runBackgroundWork} to {@code listener} as the step ends. */
+    public void setStepListener(Consumer<String> listener) {
+        components.loopScheduler.setStepListener(listener);
+    }
+
     /**
      * Adopts the maps in {@code topology} that are newer than the known ones. The host has made the map of this jurisdiction durable, and passes at least that version at every later start.
      */

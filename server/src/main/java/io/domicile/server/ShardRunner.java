@@ -22,6 +22,7 @@ import io.domicile.server.memory.HeapSizer;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.server.metrics.ShardMeter;
+import io.domicile.server.metrics.StepTimer;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.ShardConnections;
 import io.domicile.server.net.ShardInput;
@@ -64,6 +65,7 @@ final class ShardRunner implements ShardInput {
     private final int shardIndex;
     private final NodeMetrics metrics;
     private final ShardMeter meter;
+    private final StepTimer stepTimer;
     private final ShardConnections connections;
     private final ShardStorage storage;
     private final Shard shard;
@@ -98,6 +100,7 @@ final class ShardRunner implements ShardInput {
         shardIndex = links.shardIndex();
         idVerifier = new CustomerIdVerifier(new Digester(setup.clusterSecret));
         meter = metrics.getShardMeter(shardIndex);
+        stepTimer = meter.getStepTimer();
         loop = links.loop();
         spinPolicy = new SpinPolicy(
                 Runtime.getRuntime().availableProcessors() / topology.shardCount(),
@@ -112,7 +115,7 @@ final class ShardRunner implements ShardInput {
                 memoryBytes,
                 setup.deviceSchedule,
                 setup.diskDecorator,
-                this::postEvent,
+                completion -> postEvent("storage completion", completion),
                 logs);
         try {
             shard = new Shard(
@@ -147,6 +150,7 @@ final class ShardRunner implements ShardInput {
             storage.close();
             throw e;
         }
+        shard.setStepListener(stepTimer::endStep);
         initialLogPosition = storage.log().getLastPosition();
         startupGate = new StartupGate(
                 System::nanoTime,
@@ -175,7 +179,7 @@ final class ShardRunner implements ShardInput {
             hasTrustedReplica = shard.hasTrustedReplica();
             // A fixed rate would run a burst of ticks after a pause.
             loop.scheduleWithFixedDelay(
-                    () -> runEvent(this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
+                    () -> runEvent("tick", this::tick), Shard.TICK_MILLIS, Shard.TICK_MILLIS, TimeUnit.MILLISECONDS);
         });
     }
 
@@ -270,13 +274,16 @@ final class ShardRunner implements ShardInput {
 
     @Override
     public boolean receivePeerFrame(int fromNodeId, Slice frame) {
-        return deliverFrame(() -> shard.receivePeerFrame(fromNodeId, frame));
+        return deliverFrame("peer frame", () -> shard.receivePeerFrame(fromNodeId, frame));
     }
 
     @Override
     public boolean receiveBorderFrame(int fromNodeId, Slice frame) {
-        return deliverFrame(() -> shard.receiveBorderFrame(
-                fromNodeId, UnsafeByteOperations.unsafeWrap(frame.getArray(), frame.getOffset(), frame.getLength())));
+        return deliverFrame(
+                "border frame",
+                () -> shard.receiveBorderFrame(
+                        fromNodeId,
+                        UnsafeByteOperations.unsafeWrap(frame.getArray(), frame.getOffset(), frame.getLength())));
     }
 
     @Override
@@ -311,15 +318,17 @@ final class ShardRunner implements ShardInput {
         }
         try {
             meter.beginPhase();
-            long startNanos = System.nanoTime();
+            stepTimer.beginStep();
             connections.runClientRequests();
-            meter.endRequests(System.nanoTime() - startNanos);
+            long requestNanos = stepTimer.endStep("requests");
+            meter.endRequests(requestNanos);
             shard.flush();
-            meter.recordWork(System.nanoTime() - startNanos);
+            meter.recordWork(requestNanos + stepTimer.endStep("flush"));
             meter.endReplication();
             // Cleared before the sockets are flushed, since that can make more requests runnable.
             isFlushPending = false;
             connections.flush();
+            stepTimer.endStep("send");
             if (shard.hasBackgroundWork()) {
                 runBackgroundWork();
             }
@@ -338,13 +347,13 @@ final class ShardRunner implements ShardInput {
         loop.schedule(nextCycleTask, 0, TimeUnit.NANOSECONDS);
     }
 
-    private boolean deliverFrame(Runnable delivery) {
+    private boolean deliverFrame(String stepName, Runnable delivery) {
         try {
             if (!closed) {
                 meter.beginPhase();
-                long startNanos = System.nanoTime();
+                stepTimer.beginStep();
                 delivery.run();
-                meter.recordWork(System.nanoTime() - startNanos);
+                meter.recordWork(stepTimer.endStep(stepName));
                 meter.endReplication();
             }
         } catch (MalformedFrameException e) {
@@ -357,10 +366,12 @@ final class ShardRunner implements ShardInput {
         return true;
     }
 
-    private void runEvent(Runnable event) {
+    private void runEvent(String stepName, Runnable event) {
         try {
             if (!closed) {
+                stepTimer.beginStep();
                 event.run();
+                stepTimer.endStep(stepName);
                 requestFlush();
             }
         } catch (Throwable error) {
@@ -369,8 +380,12 @@ final class ShardRunner implements ShardInput {
     }
 
     private void postEvent(Runnable event) {
+        postEvent("node event", event);
+    }
+
+    private void postEvent(String stepName, Runnable event) {
         try {
-            loop.execute(() -> runEvent(event));
+            loop.execute(() -> runEvent(stepName, event));
         } catch (RejectedExecutionException e) {
             LOG.debug("Dropped an event because the shard has stopped");
         }
@@ -379,7 +394,7 @@ final class ShardRunner implements ShardInput {
     /** The future never completes if the shard has stopped. */
     private <T> CompletableFuture<T> callOnLoop(Supplier<T> query) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        postEvent(() -> result.complete(query.get()));
+        postEvent("status", () -> result.complete(query.get()));
         return result;
     }
 }

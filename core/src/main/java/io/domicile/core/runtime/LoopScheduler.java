@@ -39,6 +39,7 @@ public final class LoopScheduler {
     public final class Task {
         private final long id = taskCount++;
         private final Step step;
+        private final String name;
         private Account account;
         private boolean isReady;
         private boolean hasTimer;
@@ -46,6 +47,7 @@ public final class LoopScheduler {
 
         private Task(WorkClass workClass, Step step) {
             this.step = step;
+            name = step.getClass().getNestHost().getSimpleName();
             account = getAccount(workClass);
         }
 
@@ -121,6 +123,7 @@ public final class LoopScheduler {
             Stream.of(WorkClass.values()).map(Account::new).toArray(Account[]::new);
     private final TreeSet<Task> timers =
             new TreeSet<>(Comparator.<Task>comparingLong(task -> task.dueMillis).thenComparingLong(task -> task.id));
+    private Consumer<String> stepListener = _ -> {};
     private long taskCount;
     private int readyCount;
     private int stepCostFactor;
@@ -130,6 +133,11 @@ public final class LoopScheduler {
     public LoopScheduler(LocalClock clock, Counters counters) {
         this.clock = clock;
         this.counters = counters;
+    }
+
+    /** After each step, {@code listener} receives the name of the class that has created its task. */
+    public void setStepListener(Consumer<String> listener) {
+        stepListener = listener;
     }
 
     /** Returns a sleeping task. */
@@ -240,6 +248,7 @@ public final class LoopScheduler {
         if (task.step.runStep()) {
             task.wakeTask();
         }
+        stepListener.accept(task.name);
         return Math.max(stepCostFactor * (clock.getNowNanos() - startNanos), MIN_STEP_NANOS);
     }
 }

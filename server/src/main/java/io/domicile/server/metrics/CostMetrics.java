@@ -3,8 +3,14 @@ package io.domicile.server.metrics;
 import io.domicile.protocol.wire.NodeCosts;
 import io.domicile.protocol.wire.ShardCosts;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.List;
 
 /** Converts the costs of a node and its shards for one scrape. */
 final class CostMetrics {
@@ -14,6 +20,8 @@ final class CostMetrics {
     private final Counter requests;
     private final Counter cycles;
     private final Counter coreWaitSeconds;
+    private final HistogramSnapshot.Builder stepSeconds;
+    private final HistogramSnapshot.Builder stepCpuSeconds;
 
     CostMetrics(PrometheusRegistry registry, NodeCosts node) {
         this.registry = registry;
@@ -27,6 +35,8 @@ final class CostMetrics {
         cycles = registerCounter("shard_cycles", "Batches of events that the shard has run", "shard");
         coreWaitSeconds =
                 registerCounter("shard_core_wait_seconds", "Time that the shard's thread waited for a core", "shard");
+        stepSeconds = registerHistogram("shard_step_duration_seconds", "Wall time of the steps of the shard's loop");
+        stepCpuSeconds = registerHistogram("shard_step_cpu_seconds", "CPU time of the steps of the shard's loop");
         registerCounter("core_wait_seconds", "Time that all threads waited for a core")
                 .inc(Unit.nanosToSeconds(node.getCoreWaitNanos()));
         registerCounter("allocated_bytes", "Heap allocation of the process").inc(node.getAllocatedBytes());
@@ -48,6 +58,29 @@ final class CostMetrics {
         requests.labelValues(shard, "write").inc(costs.getWriteCount());
         cycles.labelValues(shard).inc(costs.getCycleCount());
         coreWaitSeconds.labelValues(shard).inc(Unit.nanosToSeconds(costs.getCoreWaitNanos()));
+        stepSeconds.dataPoint(convertHistogram(shard, costs.getStepBoundsMicrosList(), costs.getStepCountsList()));
+        stepCpuSeconds.dataPoint(
+                convertHistogram(shard, costs.getStepBoundsMicrosList(), costs.getStepCpuCountsList()));
+    }
+
+    private static HistogramDataPointSnapshot convertHistogram(
+            String shard, List<Long> boundsMicros, List<Long> counts) {
+        ClassicHistogramBuckets.Builder buckets =
+                ClassicHistogramBuckets.builder().bucket(Double.POSITIVE_INFINITY, 0);
+        for (int index = 0; index < counts.size(); index++) {
+            buckets.bucket(boundsMicros.get(index) / 1e6, counts.get(index));
+        }
+        return HistogramDataPointSnapshot.builder()
+                .labels(Labels.of("shard", shard))
+                .classicHistogramBuckets(buckets.build())
+                .build();
+    }
+
+    private HistogramSnapshot.Builder registerHistogram(String name, String help) {
+        HistogramSnapshot.Builder histogram =
+                HistogramSnapshot.builder().name("domicile_" + name).help(help);
+        registry.register((Collector) histogram::build);
+        return histogram;
     }
 
     private Counter registerCounter(String name, String help, String... labelNames) {

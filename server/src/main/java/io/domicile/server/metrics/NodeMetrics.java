@@ -73,7 +73,7 @@ public final class NodeMetrics {
             .register(registry);
     private final Histogram commitLatency = createHistogram(
                     "domicile_commit_duration_seconds", "Time to write and sync a batch of the log")
-            .classicUpperBounds(Arrays.stream(ShardMeter.COMMIT_BOUNDS_MICROS)
+            .classicUpperBounds(Arrays.stream(ShardMeter.BUCKET_BOUNDS_MICROS)
                     .mapToDouble(micros -> micros / 1e6)
                     .toArray())
             .register(registry);

@@ -2,6 +2,7 @@ package io.domicile.server.metrics;
 
 import io.domicile.protocol.wire.ShardCosts;
 import io.domicile.protocol.wire.ShardStatusOrBuilder;
+import io.domicile.transport.EventLoops;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -9,8 +10,8 @@ import java.util.function.LongSupplier;
 
 /** Divides the CPU time of a shard's thread between reads, writes and the fixed work of a cycle. */
 public final class ShardMeter {
-    /** The inclusive upper bounds of the buckets of commit durations. The last one also counts longer commits. */
-    static final long[] COMMIT_BOUNDS_MICROS = {
+    /** The inclusive upper bounds of the buckets of commits and steps. The last one also counts longer durations. */
+    static final long[] BUCKET_BOUNDS_MICROS = {
         100,
         200,
         300,
@@ -39,7 +40,8 @@ public final class ShardMeter {
     private static final int MIN_OVERHEAD_PERCENT = 20;
 
     private final LongSupplier cpuClock;
-    private final AtomicLongArray commitCounts = new AtomicLongArray(COMMIT_BOUNDS_MICROS.length);
+    private final StepTimer stepTimer;
+    private final AtomicLongArray commitCounts = new AtomicLongArray(BUCKET_BOUNDS_MICROS.length);
     private long utilizationStartNanos = System.nanoTime();
     private long utilizationStartCpuNanos;
     private long workNanos;
@@ -60,6 +62,11 @@ public final class ShardMeter {
 
     ShardMeter(LongSupplier cpuClock) {
         this.cpuClock = cpuClock;
+        stepTimer = new StepTimer(() -> cpuClock.getAsLong() - EventLoops.getSpinNanos());
+    }
+
+    public StepTimer getStepTimer() {
+        return stepTimer;
     }
 
     public void beginPhase() {
@@ -108,12 +115,16 @@ public final class ShardMeter {
 
     /** The only method that another thread than the shard's may call. */
     public void recordCommit(long durationNanos) {
+        commitCounts.incrementAndGet(findBucket(durationNanos));
+    }
+
+    static int findBucket(long durationNanos) {
         long micros = TimeUnit.NANOSECONDS.toMicros(durationNanos);
         int index = 0;
-        while (index < COMMIT_BOUNDS_MICROS.length - 1 && micros > COMMIT_BOUNDS_MICROS[index]) {
+        while (index < BUCKET_BOUNDS_MICROS.length - 1 && micros > BUCKET_BOUNDS_MICROS[index]) {
             index++;
         }
-        commitCounts.incrementAndGet(index);
+        return index;
     }
 
     ShardCosts computeCosts(ShardStatusOrBuilder status) {
@@ -137,9 +148,10 @@ public final class ShardMeter {
                 .setWriteCpuNanos(writeCpuNanos)
                 .setTotalCpuNanos(totalCpuNanos)
                 .setCoreWaitNanos(ProcessMeter.readCoreWaitNanosOfCurrentThread());
-        for (int index = 0; index < COMMIT_BOUNDS_MICROS.length; index++) {
-            costs.addCommitBoundsMicros(COMMIT_BOUNDS_MICROS[index]).addCommitCounts(commitCounts.get(index));
+        for (int index = 0; index < BUCKET_BOUNDS_MICROS.length; index++) {
+            costs.addCommitBoundsMicros(BUCKET_BOUNDS_MICROS[index]).addCommitCounts(commitCounts.get(index));
         }
+        stepTimer.addHistograms(costs);
         return costs.build();
     }
 
