@@ -31,6 +31,9 @@ record LocalSettings(
         int formatVersion, LocalOptions options, String cpuList, int cpuCount, long memoryMib, String javaOptions) {
     static final String JAVA_OPTIONS_VARIABLE = "DOMICILE_NODE_JAVA_OPTIONS";
 
+    /** The command, with arguments separated by spaces, with which the fault harness replaces {@code setsid}. */
+    private static final String WRAPPER_PROPERTY = "domicile.local.wrapper";
+
     private static final int FORMAT_VERSION = 1;
     private static final String CPU_LIST_PREFIX = "Cpus_allowed_list:";
 
@@ -90,7 +93,9 @@ record LocalSettings(
                 .toList();
         // Each wrapper replaces itself with the next, so the pid stays. In its own session, the node outlives the
         // launcher and ignores its terminal.
-        List<String> command = new ArrayList<>(List.of("setsid", "prlimit", "--core=0", "taskset", "-c", cpuList));
+        List<String> command = new ArrayList<>(
+                List.of(System.getProperty(WRAPPER_PROPERTY, "setsid").split(" ", -1)));
+        command.addAll(List.of("prlimit", "--core=0", "taskset", "-c", cpuList));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJavaOptions("jvm.options"));
         command.addAll(readJavaOptions("collector.options"));

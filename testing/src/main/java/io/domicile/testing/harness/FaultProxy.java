@@ -25,6 +25,8 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
 import java.io.File;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -34,15 +36,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
 /**
  * A loopback proxy in front of node ports. It holds the test cluster's keys, so it terminates TLS as the node and
  * connects onward as the initiator. It reports the markers in the plaintext and applies {@link NetworkFault}s.
+ *
+ * <p>It does as much TLS work as all nodes together, so it has one event loop per processor. Both channels of a
+ * connection share a loop.
  */
 final class FaultProxy implements AutoCloseable {
-    /** Called on the proxy's thread, just before the bytes of a marker are forwarded. */
+    /** Called concurrently on the proxy's threads, just before the bytes of a marker are forwarded. */
     interface MarkerListener {
         void receiveMarker(Identity sender, Identity receiver, Marker marker, long sentNanos);
     }
@@ -50,11 +56,12 @@ final class FaultProxy implements AutoCloseable {
     private final Map<Identity, SslContext> serverContexts = new ConcurrentHashMap<>();
     private final Map<Identity, SslContext> clientContexts = new ConcurrentHashMap<>();
     private final MarkerListener listener;
-    private final EventLoopGroup loop = EventLoops.createGroup("fault-proxy", 1);
+    private final EventLoopGroup loops =
+            EventLoops.createGroup("fault-proxy", Runtime.getRuntime().availableProcessors());
+    private final List<NetworkFault> faults = new CopyOnWriteArrayList<>();
 
-    // Both are confined to the loop.
-    private final List<NetworkFault> faults = new ArrayList<>();
-    private final Set<ProxyStream> streams = new HashSet<>();
+    /** Each set is confined to its loop. */
+    private final Map<EventExecutor, Set<ProxyStream>> streamsByLoop = new ConcurrentHashMap<>();
 
     FaultProxy(MarkerListener listener) {
         this.listener = listener;
@@ -88,7 +95,7 @@ final class FaultProxy implements AutoCloseable {
      */
     void addRoute(Identity node, int listenPort, int nodePort, boolean isHttp) {
         new ServerBootstrap()
-                .group(loop)
+                .group(loops)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.AUTO_READ, false)
@@ -103,30 +110,32 @@ final class FaultProxy implements AutoCloseable {
     }
 
     void addFault(NetworkFault fault) {
-        changeFaults(() -> faults.add(fault));
+        faults.add(fault);
+        applyFaults();
     }
 
     void removeFault(NetworkFault fault) {
-        changeFaults(() -> faults.remove(fault));
+        faults.remove(fault);
+        applyFaults();
     }
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    private void changeFaults(Runnable change) {
-        loop.submit(() -> {
-                    change.run();
-                    List.copyOf(streams).forEach(ProxyStream::forwardBytes);
-                })
-                .syncUninterruptibly();
+    /** Returns once every stream has applied the current {@link #faults}. */
+    private void applyFaults() {
+        List<Future<?>> futures = new ArrayList<>();
+        streamsByLoop.forEach((loop, streams) ->
+                futures.add(loop.submit(() -> List.copyOf(streams).forEach(ProxyStream::forwardBytes))));
+        futures.forEach(Future::syncUninterruptibly);
     }
 
     /** If the node is down, the initiator learns it before any TLS handshake, unless a fault hides the whole region. */
     private void connectNode(Channel initiatorChannel, Identity node, int nodePort, boolean isHttp) {
         ChannelFuture connecting = new Bootstrap()
-                .group(loop)
+                .group(initiatorChannel.eventLoop())
                 .channel(EpollSocketChannel.class)
                 .handler(new ClosingHandler())
                 .connect(NetUtil.LOCALHOST4, nodePort);
@@ -150,6 +159,7 @@ final class FaultProxy implements AutoCloseable {
     private ProxyStream createStream(
             Identity sender, Identity receiver, Channel output, MarkerListener streamListener) {
         ProxyStream stream = new ProxyStream(sender, receiver, output, faults, streamListener);
+        Set<ProxyStream> streams = streamsByLoop.computeIfAbsent(output.eventLoop(), _ -> new HashSet<>());
         streams.add(stream);
         output.closeFuture().addListener(_ -> streams.remove(stream));
         return stream;
