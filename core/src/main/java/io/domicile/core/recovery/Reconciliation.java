@@ -107,6 +107,7 @@ final class Reconciliation {
     private Map<String, Integer> pageIncarnations = Map.of();
 
     private Set<MoveId> earlierUnclaimedArrivals = Set.of();
+    private Set<Digest> earlierSupersededErasures = Set.of();
 
     /** The customers whose moves only other jurisdictions show, and whom the next query must name. */
     private final NavigableSet<Digest> foreignMovedDigests = new TreeSet<>();
@@ -293,6 +294,12 @@ final class Reconciliation {
         Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
         boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
         earlierUnclaimedArrivals = unclaimedArrivals;
+        // Likewise, an erasure between the answers of its home and its witness looks superseded.
+        Set<Digest> supersededErasures = complete.listDigests().stream()
+                .filter(digest -> isServedAfterErasure(digest, customers.getHeader(digest), complete))
+                .collect(Collectors.toSet());
+        isConfirmed &= earlierSupersededErasures.containsAll(supersededErasures);
+        earlierSupersededErasures = supersededErasures;
         boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(first, complete));
         if (!isConfirmed || hasUnqueriedDigests) {
             return;
