@@ -1,7 +1,7 @@
 # A recovery listed an erasure that happened while it ran
 
 **Found by** one run of the [long fault test](membership-run-does-not-settle.md). At 102 s, overlapping recoveries of us and br from complete
-copies gave a `recovery` violation: us listed a customer in `unrepeated_erasures`. That run's files were not kept, and its seed did not repeat the
+copies gave a `recovery` violation: us listed a customer in `unrepeated_erasures`. We did not have that run's files, and its seed did not repeat the
 violation in two further runs. The cause below was derived from the code, and repeated in the simulator only.
 
 **Effect.** A false report, which tells the operator to erase the customer again. No jurisdiction served the customer. The recovery also omitted the
