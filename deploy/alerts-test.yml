@@ -46,7 +46,9 @@ tests:
       - {series: 'domicile_audit_write_failures_total{job="domicile",instance="bad"}', values: '0+1x60'}
       - {series: 'domicile_damaged_customers{job="domicile",instance="ok",shard="0"}', values: '0 1 0x58'}
       - {series: 'domicile_damaged_customers{job="domicile",instance="bad",shard="0"}', values: '1x60'}
+      - {series: 'domicile_quarantined_customers{job="domicile",instance="ok",shard="0"}', values: '0 1 0x58'}
+      - {series: 'domicile_quarantined_customers{job="domicile",instance="bad",shard="0"}', values: '1x60'}
     promql_expr_test:
       - expr: count by (instance) (count by (instance, alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{instance="bad"}', value: 17}]
+        exp_samples: [{labels: '{instance="bad"}', value: 18}]

@@ -143,6 +143,14 @@ groups:
           summary: "The node cannot write its audit log, and refuses moves and erasures."
           action: "Free space in audit_directory, or correct its permissions."
 
+      - alert: DomicileCustomersQuarantined
+        expr: domicile_quarantined_customers > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses customers who wait for an operator."
+          action: "Run domicile customer list --quarantined, and release, restore or erase each."
+
       - alert: DomicileCustomersDamaged
         expr: >-
           domicile_damaged_customers > 0

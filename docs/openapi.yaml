@@ -676,7 +676,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     Error500:
-      description: The customer's records are damaged on every replica, or a recovery has left a gap in them. An operator must restore or erase it.
+      description: The customer is quarantined after damage or a recovery, and the detail has the reason. An operator must release, restore or erase it.
       x-codes: [records_damaged]
       content:
         application/problem+json:

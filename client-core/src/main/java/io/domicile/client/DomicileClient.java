@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -324,7 +325,20 @@ public final class DomicileClient implements AutoCloseable {
      */
     public CompletableFuture<Placement> restoreCustomer(
             String customerId, List<Operation> puts, RestoreOptions options) {
-        return sender.sendRequest(() -> encoder.encodeRestore(customerId, puts, options), decoder::decodePlacement);
+        Supplier<CompletableFuture<Placement>> part = () ->
+                sender.sendRequest(() -> encoder.encodeRestore(customerId, puts, options), decoder::decodePlacement);
+        return part.get().exceptionallyCompose(error -> {
+            if (!(error instanceof DomicileException failure)
+                    || failure.getCode() != ErrorCode.CUSTOMER_NOT_FOUND
+                    || options.previousEpoch() != 0) {
+                return CompletableFuture.failedFuture(error);
+            }
+            // A lost customer is not resident, so no contents may be sent until this request has succeeded.
+            PrepareRestore.Builder preparation =
+                    PrepareRestore.newBuilder().setAcceptsLostKeys(options.acceptsLostKeys());
+            return sendQuarantineCommand(customerId, Request.newBuilder().setPrepareRestore(preparation))
+                    .thenCompose(placement -> part.get());
+        });
     }
 
     /**

@@ -34,7 +34,7 @@ public final class Requests {
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
             case TRANSACTION -> hasMutation(request.getTransaction());
-            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS, RELEASE_CUSTOMER -> true;
+            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS, RELEASE_CUSTOMER, PREPARE_RESTORE -> true;
             default -> false;
         };
     }
@@ -48,6 +48,7 @@ public final class Requests {
     public static boolean needsIntactRecords(Request request) {
         return !isErase(request)
                 && !request.hasEraseDuplicate()
+                && !request.hasPrepareRestore()
                 && !request.hasRestoreRecords()
                 && !request.hasGetMove()
                 && !request.hasLocate()

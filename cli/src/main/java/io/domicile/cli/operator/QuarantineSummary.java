@@ -55,7 +55,7 @@ record QuarantineSummary(
         undoneMoves.forEach(moveId -> lines.add("Undone: move " + moveId
                 + " was lost at its destination too. Release its customer, and move it again."));
         lostCustomers.forEach(customer ->
-                lines.add("Lost: " + customer + " lives here, but its records are gone. It can only be erased."));
+                lines.add("Lost: " + customer + " lives here, but its records are gone. Restore or erase it."));
         return lines;
     }
 }

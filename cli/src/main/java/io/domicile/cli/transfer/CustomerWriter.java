@@ -16,26 +16,32 @@ final class CustomerWriter {
         void writeRecords(CustomerWriter writer) throws IOException;
     }
 
+    record Home(String region, boolean pinned) {
+        Home(Placement placement) {
+            this(placement.home(), placement.pinned());
+        }
+    }
+
     private final OutputStream output;
     private final String customerId;
-    private final Placement placement;
+    private final Home home;
     private long recordCount;
     private long byteCount;
 
-    CustomerWriter(OutputStream output, String customerId, Placement placement) {
+    CustomerWriter(OutputStream output, String customerId, Home home) {
         this.output = output;
         this.customerId = customerId;
-        this.placement = placement;
+        this.home = home;
     }
 
     /** A customer who is pinned or has no record gets a line without a key. */
     void writeCustomer(RecordSource records) throws IOException {
-        if (placement.pinned()) {
-            writeLine(new RecordLine(customerId, placement.home(), null, null, null, null, true));
+        if (home.pinned()) {
+            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, true));
         }
         records.writeRecords(this);
         if (byteCount == 0) {
-            writeLine(new RecordLine(customerId, placement.home(), null, null, null, null, null));
+            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null));
         }
     }
 
@@ -47,7 +53,7 @@ final class CustomerWriter {
         boolean isText = value.isValidUtf8();
         writeLine(new RecordLine(
                 customerId,
-                placement.home(),
+                home.region(),
                 key.toStringUtf8(),
                 isText ? value.toStringUtf8() : null,
                 isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),

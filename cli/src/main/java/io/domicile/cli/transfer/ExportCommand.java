@@ -70,10 +70,15 @@ public final class ExportCommand implements Callable<Integer> {
     private @Nullable Path checkpointFile;
 
     @Option(
-            names = "--include-gaps",
+            names = {"--include-quarantined", "--include-gaps"},
+            description = "Also export quarantined customers. Their records may be inconsistent.")
+    private boolean includesQuarantined;
+
+    @Option(
+            names = "--duplicate",
             description =
-                    "Also export the customers whom 'region recover' lists with a gap. Their records may be inconsistent.")
-    private boolean includesGaps;
+                    "Export the records that are quarantined as duplicate_id in the jurisdiction of --region, instead of the customers.")
+    private boolean readsDuplicates;
 
     @Mixin
     private ConnectionOptions connection;
@@ -92,6 +97,8 @@ public final class ExportCommand implements Callable<Integer> {
                 "a customer id is blank or has a line break; give each id as an argument of its own, and one with"
                         + " a line break as a JSON string");
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
+        requireArgument(
+                !readsDuplicates || !exportsAll, "--duplicate needs customer ids, because --all lists only residents");
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
                 FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
                 InputStream stream = openCustomerIds();
@@ -113,7 +120,7 @@ public final class ExportCommand implements Callable<Integer> {
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
-                new Exporter(router, executor, output, progress, selectSpillDirectory(), includesGaps)
+                new Exporter(router, executor, output, progress, selectSpillDirectory(), selectRecords())
                         .exportCustomers(customers);
                 if (file != null) {
                     file.publishFile();
@@ -128,6 +135,13 @@ public final class ExportCommand implements Callable<Integer> {
             progress.requireNoRejection();
         }
         return ExitCode.OK;
+    }
+
+    private Exporter.Selection selectRecords() {
+        if (readsDuplicates) {
+            return Exporter.Selection.DUPLICATE;
+        }
+        return includesQuarantined ? Exporter.Selection.SERVED_OR_QUARANTINED : Exporter.Selection.SERVED;
     }
 
     /** Unlike {@code /tmp}, {@code /var/tmp} is not in memory. */

@@ -9,7 +9,6 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
-import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
@@ -54,10 +53,17 @@ final class Exporter {
     private final Executor executor;
     private final CheckedOutputStream output;
     private final TransferProgress progress;
-    private final boolean includesGaps;
+    private final Selection selection;
     private final Path spillDirectory;
     private long windowRecordCount;
     private long windowByteCount;
+
+    /** The records that an export reads. */
+    enum Selection {
+        SERVED,
+        SERVED_OR_QUARANTINED,
+        DUPLICATE
+    }
 
     private sealed interface FirstPage {}
 
@@ -75,13 +81,13 @@ final class Exporter {
             CheckedOutputStream output,
             TransferProgress progress,
             Path spillDirectory,
-            boolean includesGaps) {
+            Selection selection) {
         this.router = router;
         this.executor = executor;
         this.output = output;
         this.progress = progress;
         this.spillDirectory = spillDirectory;
-        this.includesGaps = includesGaps;
+        this.selection = selection;
     }
 
     /** Exports the remaining {@code customers}, and flushes the output. A checkpoint follows each window. */
@@ -195,13 +201,16 @@ final class Exporter {
 
     /** Fails with {@code too_large} unless one small page has all records. */
     private FirstPage prefetchCustomer(InputCustomer input, String customerId) {
+        if (selection == Selection.DUPLICATE) {
+            throw new DomicileException(ErrorCode.TOO_LARGE, "a duplicate is not prefetched");
+        }
         return sendFirstRequest(input, customerId, connection -> {
             BlockingClient client = connection.asBlocking();
             ScanPage page = scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS);
             if (page.nextQuery().isPresent()) {
                 throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
             }
-            return encodeCustomer(customerId, client.locate(customerId), writer -> {
+            return encodeCustomer(customerId, new CustomerWriter.Home(client.locate(customerId)), writer -> {
                 for (ScanPage.Entry entry : page.records()) {
                     writer.writeRecord(entry.key().toByteString(), entry.value().toByteString(), entry.version());
                 }
@@ -222,7 +231,7 @@ final class Exporter {
             return export;
         }
         // A single page is one step of the shard, so it is sorted and has no deletion.
-        return encodeCustomer(customerId, sendRequest(export, client -> client.locate(customerId)), writer -> {
+        return encodeCustomer(customerId, findHome(export), writer -> {
             for (StoredRecord record :
                     Change.parseFrom(export.page().getMutations()).getMutationsList()) {
                 writer.writeRecord(record);
@@ -240,14 +249,22 @@ final class Exporter {
                         return sendRequest(export, client -> readExportPage(client, customerId, cursor));
                     },
                     sorter);
-            CustomerWriter writer =
-                    new CustomerWriter(output, customerId, sendRequest(export, client -> client.locate(customerId)));
+            CustomerWriter writer = new CustomerWriter(output, customerId, findHome(export));
             writer.writeCustomer(_ -> sorter.visitRecords(record -> {
                 writer.writeRecord(record);
                 progress.reportProgress(windowRecordCount + writer.getRecordCount());
             }));
             countOutput(writer.getRecordCount(), writer.getByteCount());
         }
+    }
+
+    /** A duplicate has no home, so its lines name the client's region. */
+    private CustomerWriter.Home findHome(UnfinishedExport export) {
+        if (selection == Selection.DUPLICATE) {
+            return new CustomerWriter.Home(
+                    router.getClient(export.jurisdiction()).getRegion(), /* pinned= */ false);
+        }
+        return new CustomerWriter.Home(sendRequest(export, client -> client.locate(export.customerId())));
     }
 
     private void countOutput(long recordCount, long byteCount) {
@@ -267,20 +284,21 @@ final class Exporter {
                 customerId,
                 Scan.newBuilder()
                         .setExportCursor(cursor)
-                        .setAllowsGap(includesGaps)
+                        .setAllowsGap(selection == Selection.SERVED_OR_QUARANTINED)
+                        .setReadsDuplicate(selection == Selection.DUPLICATE)
                         .build());
     }
 
     private ScanPage scanPage(BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
-        return includesGaps
+        return selection == Selection.SERVED_OR_QUARANTINED
                 ? OperatorCalls.scanDespiteGap(client, customerId, query, options)
                 : client.scan(customerId, query, options);
     }
 
     private static EncodedCustomer encodeCustomer(
-            String customerId, Placement placement, CustomerWriter.RecordSource records) {
+            String customerId, CustomerWriter.Home home, CustomerWriter.RecordSource records) {
         ByteString.Output lines = ByteString.newOutput();
-        CustomerWriter writer = new CustomerWriter(lines, customerId, placement);
+        CustomerWriter writer = new CustomerWriter(lines, customerId, home);
         try {
             writer.writeCustomer(records);
         } catch (IOException e) {

@@ -100,8 +100,8 @@ public final class Locator {
         return Response.newBuilder()
                 .setFailure(Requests.createFailure(
                         FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
-                        "the customer's records were lost when " + jurisdiction
-                                + " was recovered; it can only be erased"));
+                        "the customer is quarantined as lost: its records were lost when " + jurisdiction
+                                + " was recovered; an operator must run 'customer restore' or 'customer erase'"));
     }
 
     public void tick() {

@@ -250,7 +250,8 @@ public final class CommandExecutor {
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {
         return request.hasCreateCustomer()
                 ? header.getSequence() == 0
-                : Requests.isErase(request) && header.getPlacement().getLost();
+                : (Requests.isErase(request) || request.hasPrepareRestore())
+                        && header.getPlacement().getLost();
     }
 
     private void answerAbsent(OwnedCustomer customer, RequestView view, Consumer<Response.Builder> responder) {

@@ -166,11 +166,6 @@ final class PlacementCommands {
         return describe(change.getHeader().getPlacement());
     }
 
-    Response.Builder endQuarantine(OwnedCustomer customer, Change.Builder change) {
-        Response.Builder refusal = QuarantineCommands.tryRelease(customer.getPlacement(), change);
-        return refusal != null ? refusal : describe(change.getHeader().getPlacement());
-    }
-
     /** Starts the next epoch, in which the group of {@code home} owns the customer. No record is copied. */
     void release(OwnedCustomer customer, int home, boolean pinned, Change.Builder change) {
         Placement placement = customer.getPlacement();

@@ -5,13 +5,14 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a quarantined customer accepts, and evaluates those that end a quarantine. */
 final class QuarantineCommands {
@@ -32,8 +33,8 @@ final class QuarantineCommands {
                                 .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
     }
 
-    /** Makes {@code change} remove the mark and returns null, or returns the refusal. It never changes the residence. */
-    static Response.@Nullable Builder tryRelease(Placement placement, Change.Builder change) {
+    /** Makes {@code change} remove the mark, unless the answer is a failure. It never changes the residence. */
+    static Response.Builder releaseCustomer(PlacementCommands placements, Placement placement, Change.Builder change) {
         if (!Quarantine.isQuarantined(placement)) {
             return Failures.create(FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer is not quarantined");
         }
@@ -44,7 +45,35 @@ final class QuarantineCommands {
         }
         change.getHeaderBuilder()
                 .setPlacement(placement.toBuilder().clearQuarantineReasons().setEpoch(placement.getEpoch() + 1));
-        return null;
+        return placements.describe(change.getHeader().getPlacement());
+    }
+
+    /** Makes {@code change} turn a lost customer into an empty resident, who is refused until a restore has ended. */
+    static Response.Builder prepareRestore(
+            PlacementCommands placements, Placement placement, PrepareRestore command, Change.Builder change) {
+        if (!placement.getLost()) {
+            return placements.describe(placement);
+        }
+        if (placement.getSettledAttempt() < placement.getArrivalAttempt()) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
+                    "the move that brought the lost customer is unfinished; see 'move list'");
+        }
+        if (!command.getAcceptsLostKeys()) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                    "the customer's idempotency keys were lost with its records, so a retry of an earlier write takes effect again");
+        }
+        // The generation of a resident counts as its arrival, and no source would settle the one that a recovery has
+        // set.
+        Placement.Builder resident = Quarantine.clearMark(placement.toBuilder())
+                .setResidence(Residence.RESIDENCE_RESIDENT)
+                .setEpoch(placement.getEpoch() + 1)
+                .setSettledAttempt(Math.max(
+                        placement.getSettledAttempt(), change.getHeader().getGeneration()));
+        change.getHeaderBuilder()
+                .setPlacement(Quarantine.addReason(resident, QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
+        return placements.describe(resident);
     }
 
     /** Makes {@code change} erase the records of a duplicate. The new generation also fences the moves that were aborted meanwhile. */
@@ -67,7 +96,7 @@ final class QuarantineCommands {
         String explanation = switch (reason) {
             case QUARANTINE_REASON_GAP ->
                 "a recovery lost earlier writes and kept later ones; an operator must run"
-                        + " 'export --include-gaps', correct the records, and run 'customer restore'";
+                        + " 'export --include-quarantined', correct the records, and run 'customer restore'";
             case QUARANTINE_REASON_UNDONE_MOVE ->
                 "it had left this jurisdiction, and its destination has lost it; an operator must run"
                         + " 'customer release' and move it again, or 'customer erase'";
@@ -85,7 +114,7 @@ final class QuarantineCommands {
                 "they may belong to another customer with this id; an operator must run"
                         + " 'export --duplicate' and 'customer erase-duplicate'";
             case QUARANTINE_REASON_LOST, QUARANTINE_REASON_NONE, UNRECOGNIZED ->
-                "an operator must run 'customer erase'";
+                "an operator must run 'customer restore' or 'customer erase'";
         };
         return "quarantined as " + Quarantine.getName(reason) + ": " + explanation;
     }

@@ -252,7 +252,10 @@ final class WriteExecutor {
         Change.Builder change = customer.createChange();
         Response.Builder answer = switch (command.getCommandCase()) {
             case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
-            case RELEASE_CUSTOMER -> placements.endQuarantine(customer, change);
+            case RELEASE_CUSTOMER -> QuarantineCommands.releaseCustomer(placements, customer.getPlacement(), change);
+            case PREPARE_RESTORE ->
+                QuarantineCommands.prepareRestore(
+                        placements, customer.getPlacement(), command.getPrepareRestore(), change);
             case REHOME -> placements.rehome(customer, command, change);
             case RESTORE_RECORDS -> restores.restorePart(customer, command.getRestoreRecords(), change);
             default -> placements.startMove(customer, command, change);

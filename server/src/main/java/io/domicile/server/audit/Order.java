@@ -51,6 +51,7 @@ public record Order(
                 || request.hasReleaseCustomer()
                 || request.hasEraseDuplicate()
                 || request.hasRestoreRecords()
+                || request.hasPrepareRestore()
                 || request.hasRetireDisk()
                 || request.getForceRebuild().getIncarnation() != 0
                 || !request.getForceRebuild().getMapJson().isEmpty();
@@ -83,7 +84,7 @@ public record Order(
                     users.isEmpty() ? null : users,
                     null,
                     new Recovery(request.getForceRebuild()));
-        } else if (request.hasRestoreRecords()) {
+        } else if (request.hasRestoreRecords() || request.hasPrepareRestore()) {
             return new Order("restore", digest.toString(), null, null, null, null, null, null, null, null);
         } else if (request.hasReleaseCustomer()) {
             return describeRelease(digest);

@@ -1,6 +1,7 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +9,7 @@ import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.client.DomicileClient;
+import io.domicile.testing.harness.DataFiles;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.IOException;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -115,6 +119,38 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
         List<String> command = new ArrayList<>(List.of(arguments));
         command.addAll(List.of("--dir", getDirectory().toString()));
         return commandLine.apply(command.toArray(String[]::new));
+    }
+
+    JsonNode runForJson(String... arguments) throws IOException {
+        String[] command =
+                Stream.concat(Stream.of(arguments), Stream.of("--output=json")).toArray(String[]::new);
+        return MAPPER.readTree(runCommand(command).requireSuccess().stdout());
+    }
+
+    void killAndBackUp(Path backupDirectory, List<String> regions) throws IOException {
+        regions.forEach(region -> runLocal("kill", region));
+        for (String region : regions) {
+            DataFiles.replaceDirectory(
+                    Path.of(getNodeField(region, "data_directory")),
+                    Files.createDirectories(backupDirectory.resolve(region)));
+        }
+    }
+
+    /** Starts the stopped nodes of {@code regions} on the files of {@link #killAndBackUp}. */
+    void restoreAndStart(Path backupDirectory, List<String> regions) throws IOException {
+        for (String region : regions) {
+            DataFiles.replaceDirectory(
+                    backupDirectory.resolve(region), Path.of(getNodeField(region, "data_directory")));
+            runLocal("restart", region);
+        }
+    }
+
+    String readAuditLog(String region) throws IOException {
+        try (Stream<Path> paths = Files.walk(Path.of(getNodeField(region, "directory")))) {
+            return paths.filter(path -> path.getParent().endsWith("audit"))
+                    .map(path -> contentOf(path.toFile()))
+                    .collect(Collectors.joining());
+        }
     }
 
     /** Sets the version of the command line that runs later commands. The nodes that it starts are of that version. */

@@ -15,8 +15,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,14 +40,14 @@ class RestoredDeploymentIT {
         }
         Path topologyFile = CLUSTER.getDirectory().resolve(ClusterDirectory.TOPOLOGY_FILE);
         byte[] firstTopology = Files.readAllBytes(topologyFile);
-        killAndBackUp("first", REGIONS);
-        restoreAndStart("first", REGIONS.subList(0, 2));
+        CLUSTER.killAndBackUp(backupDirectory.resolve("first"), REGIONS);
+        CLUSTER.restoreAndStart(backupDirectory.resolve("first"), REGIONS.subList(0, 2));
         REGIONS.subList(2, REGIONS.size()).forEach(region -> CLUSTER.runLocal("restart", region));
         Path receipt = recoverFromTwoCopiesAndErase("eu:erased");
         europe.putRecord("eu:kept", "key", "discarded");
-        killAndBackUp("discarded", REGIONS);
+        CLUSTER.killAndBackUp(backupDirectory.resolve("discarded"), REGIONS);
         Files.write(topologyFile, firstTopology);
-        restoreAndStart("first", REGIONS);
+        CLUSTER.restoreAndStart(backupDirectory.resolve("first"), REGIONS);
 
         assertThat(CLUSTER.runCommand("region", "recover", "eu-1", "--accept-data-loss")
                         .stderr())
@@ -66,29 +64,31 @@ class RestoredDeploymentIT {
 
         assertThat(europe.sendRequest("GET", "eu:erased/records/key").getField("code"))
                 .isEqualTo("customer_not_found");
-        assertThat(readAuditLog("eu-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":false");
-        assertThat(readAuditLog("br-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":true");
+        assertThat(CLUSTER.readAuditLog("eu-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":false");
+        assertThat(CLUSTER.readAuditLog("br-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":true");
         requireOnlyDiscardedDiskStops();
         assertThat(europe.getRecord("eu:kept", "key")).isEqualTo("old");
     }
 
     /** Returns the file of the receipt. */
     private Path recoverFromTwoCopiesAndErase(String customerId) throws IOException {
-        JsonNode disks =
-                runForJson("region", "recover", "eu-3", "--accept-data-loss").required("disks_to_retire");
+        JsonNode disks = CLUSTER.runForJson("region", "recover", "eu-3", "--accept-data-loss")
+                .required("disks_to_retire");
         assertThat(disks.findValuesAsText("node")).containsExactly("eu-1-0", "eu-2-0");
-        String moveId =
-                runForJson("customer", "erase", customerId).required("move_id").asText();
+        String moveId = CLUSTER.runForJson("customer", "erase", customerId)
+                .required("move_id")
+                .asText();
         for (JsonNode disk : disks) {
             String nodeName = disk.required("node").asText();
             ClusterExtension.waitUntil(
                     "the wait for the original of " + nodeName,
                     () -> CLUSTER.runCommand("move", "show", moveId).stdout().contains(nodeName + " disk"));
-            runForJson("disk", "retire", nodeName, disk.required("disk_id").asText());
+            CLUSTER.runForJson(
+                    "disk", "retire", nodeName, disk.required("disk_id").asText());
         }
         return Files.writeString(
                 backupDirectory.resolve("receipt.json"),
-                runForJson("customer", "erase", customerId, "--wait").toString());
+                CLUSTER.runForJson("customer", "erase", customerId, "--wait").toString());
     }
 
     private void requireOnlyDiscardedDiskStops() throws IOException {
@@ -103,38 +103,9 @@ class RestoredDeploymentIT {
                 .allMatch(node -> node.required("state").asText().equals("running"));
     }
 
-    private void killAndBackUp(String backupName, List<String> regions) throws IOException {
-        regions.forEach(region -> CLUSTER.runLocal("kill", region));
-        for (String region : regions) {
-            DataFiles.replaceDirectory(
-                    getDataDirectory(region), Files.createDirectories(backupDirectory.resolve(backupName, region)));
-        }
-    }
-
-    private void restoreAndStart(String backupName, List<String> regions) throws IOException {
-        for (String region : regions) {
-            DataFiles.replaceDirectory(backupDirectory.resolve(backupName, region), getDataDirectory(region));
-            CLUSTER.runLocal("restart", region);
-        }
-    }
-
     private static JsonNode recoverWithAttestation(String region, String erasureOption) throws IOException {
-        return runForJson("region", "recover", region, "--accept-data-loss", "--highest-recovery=3", erasureOption);
-    }
-
-    private static JsonNode runForJson(String... arguments) throws IOException {
-        String[] command =
-                Stream.concat(Stream.of(arguments), Stream.of("--output=json")).toArray(String[]::new);
-        return ClusterExtension.MAPPER.readTree(
-                CLUSTER.runCommand(command).requireSuccess().stdout());
-    }
-
-    private static String readAuditLog(String region) throws IOException {
-        try (Stream<Path> paths = Files.walk(Path.of(CLUSTER.getNodeField(region, "directory")))) {
-            return paths.filter(path -> path.getParent().endsWith("audit"))
-                    .map(path -> contentOf(path.toFile()))
-                    .collect(Collectors.joining());
-        }
+        return CLUSTER.runForJson(
+                "region", "recover", region, "--accept-data-loss", "--highest-recovery=3", erasureOption);
     }
 
     private static Path getDataDirectory(String region) {
