@@ -301,7 +301,7 @@ public final class LocalCluster {
         return selected;
     }
 
-    private List<NodeProcess> selectLiveNodes(String target) {
+    List<NodeProcess> selectLiveNodes(String target) {
         List<NodeProcess> selected = selectNodes(target);
         if (listLiveNodes(selected).isEmpty()) {
             throw new CommandException(
@@ -328,7 +328,7 @@ public final class LocalCluster {
             });
             waitForPending("nodes to listen", START_TIMEOUT, START_POLL_INTERVAL, () -> {
                 requireAlive(selected);
-                return listNodes(selected, node -> !Ports.isListening(node.readListenAddress()));
+                return listNodes(selected, node -> !node.isListening());
             });
             DirectoryLock.runExclusively(root, () -> launched.forEach(NodeProcess::recordDiskIds));
         } catch (IOException | RuntimeException e) {

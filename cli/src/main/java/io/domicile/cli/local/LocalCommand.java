@@ -11,7 +11,9 @@ import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,14 @@ public final class LocalCommand {
         @Nullable
         Integer nodesPerRegion;
 
+        @Option(
+                names = "--jurisdictions",
+                paramLabel = "NAME=N",
+                split = ",",
+                description = "Only these, each with N nodes per region, such as eu=1 or eu=2,us=2,br=1.")
+        @Nullable
+        Map<String, Integer> jurisdictions;
+
         @Option(names = "--shards", paramLabel = "N", description = "Per node. Default: one per two of its CPUs.")
         @Nullable
         Integer shardCount;
@@ -50,10 +60,14 @@ public final class LocalCommand {
         boolean noDelay;
 
         LocalOptions applyTo(LocalOptions defaults) {
+            CommandException.requireArgument(
+                    nodesPerRegion == null || jurisdictions == null,
+                    "--nodes-per-region cannot be combined with --jurisdictions");
             return new LocalOptions(
                     requireNonNullElse(nodesPerRegion, defaults.nodesPerRegion()),
                     requireNonNullElse(basePort, defaults.basePort()),
-                    defaults.emulateDelays() && !noDelay);
+                    defaults.emulateDelays() && !noDelay,
+                    nodesPerRegion == null && jurisdictions == null ? defaults.jurisdictions() : jurisdictions);
         }
     }
 
@@ -72,10 +86,10 @@ public final class LocalCommand {
         CommandException.requireArgument(
                 options.applyTo(fixed).equals(fixed)
                         && requireNonNullElse(options.shardCount, shardCount) == shardCount,
-                "the cluster in %s keeps the options it was created with: --nodes-per-region %d --shards %d --base-port %d%s"
+                "the cluster in %s keeps the options it was created with: %s --shards %d --base-port %d%s"
                         .formatted(
                                 options.root,
-                                fixed.nodesPerRegion(),
+                                formatSizeOption(fixed),
                                 shardCount,
                                 fixed.basePort(),
                                 fixed.emulateDelays() ? "" : " --no-delay"));
@@ -137,6 +151,14 @@ public final class LocalCommand {
     void wipeTarget(@Mixin TargetOptions options) throws IOException {
         openCluster(options).wipe(options.target);
         printTarget(options, options.target);
+    }
+
+    private static String formatSizeOption(LocalOptions options) {
+        return options.jurisdictions() == null
+                ? "--nodes-per-region " + options.nodesPerRegion()
+                : options.getRegionSizes().entrySet().stream()
+                        .map(Object::toString)
+                        .collect(Collectors.joining(",", "--jurisdictions ", ""));
     }
 
     private LocalCluster createCluster(StartOptions options) throws IOException {

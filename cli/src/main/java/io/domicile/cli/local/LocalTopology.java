@@ -4,9 +4,13 @@ import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** Builds the topology of a local cluster: three jurisdictions of three regions, on consecutive loopback ports. */
+/** Builds the topology of a local cluster: up to three jurisdictions, on consecutive loopback ports. */
 final class LocalTopology {
     static final String HOST = "127.0.0.1";
     static final int PORTS_PER_NODE = 3;
@@ -15,7 +19,7 @@ final class LocalTopology {
     private static final int CORES_PER_SHARD = 2;
 
     private static final int MIN_PLANNED_NODES_PER_REGION = 3;
-    private static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
+    static final List<String> JURISDICTIONS = List.of("eu", "us", "br");
 
     /** Indexed by region within a jurisdiction. */
     private static final int[][] DOMESTIC_ROUND_TRIP_MILLIS = {{0, 4, 10}, {4, 0, 20}, {10, 20, 0}};
@@ -23,7 +27,7 @@ final class LocalTopology {
     /** Indexed like {@link #JURISDICTIONS}. */
     private static final int[][] BORDER_ROUND_TRIP_MILLIS = {{0, 80, 150}, {80, 0, 120}, {150, 120, 0}};
 
-    static final int REGION_COUNT = JURISDICTIONS.size() * Topology.REGION_COUNT;
+    private static final int REGION_COUNT = JURISDICTIONS.size() * Topology.REGION_COUNT;
 
     private LocalTopology() {}
 
@@ -33,13 +37,20 @@ final class LocalTopology {
 
     static Topology create(LocalOptions options, int shardCount) {
         List<TopologyFile.JurisdictionEntry> jurisdictions = new ArrayList<>();
+        Map<String, Integer> regionSizes = options.getRegionSizes();
+        Set<String> regionNames = new HashSet<>();
         int port = options.basePort();
         for (int jurisdiction = 0; jurisdiction < JURISDICTIONS.size(); jurisdiction++) {
+            Integer regionSize = regionSizes.get(JURISDICTIONS.get(jurisdiction));
+            if (regionSize == null) {
+                continue;
+            }
             List<TopologyFile.RegionEntry> regions = new ArrayList<>();
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
                 String regionName = getRegionName(jurisdiction * Topology.REGION_COUNT + region);
+                regionNames.add(regionName);
                 List<TopologyFile.NodeEntry> nodes = new ArrayList<>();
-                for (int index = 0; index < options.nodesPerRegion(); index++) {
+                for (int index = 0; index < regionSize; index++) {
                     nodes.add(new TopologyFile.NodeEntry(regionName + "-" + index, HOST, port, null, null));
                     port += PORTS_PER_NODE;
                 }
@@ -47,12 +58,12 @@ final class LocalTopology {
             }
             jurisdictions.add(new TopologyFile.JurisdictionEntry(JURISDICTIONS.get(jurisdiction), regions));
         }
-        List<Topology.Delay> delays = options.emulateDelays() ? listDelays() : List.of();
+        List<Topology.Delay> delays = options.emulateDelays() ? listDelays(regionNames) : List.of();
         return new TopologyFile(
                         null,
                         "local",
                         shardCount,
-                        Math.max(MIN_PLANNED_NODES_PER_REGION, options.nodesPerRegion()),
+                        Math.max(MIN_PLANNED_NODES_PER_REGION, Collections.max(regionSizes.values())),
                         null,
                         jurisdictions,
                         delays)
@@ -73,7 +84,7 @@ final class LocalTopology {
         return new TopologyFile.NodeEntry(region + "-" + index, HOST, port, null, null).createAddress();
     }
 
-    private static List<Topology.Delay> listDelays() {
+    private static List<Topology.Delay> listDelays(Set<String> regionNames) {
         List<Topology.Delay> delays = new ArrayList<>();
         int size = Topology.REGION_COUNT;
         for (int first = 0; first < REGION_COUNT; first++) {
@@ -84,6 +95,8 @@ final class LocalTopology {
                 delays.add(new Topology.Delay(getRegionName(first), getRegionName(second), roundTripMillis));
             }
         }
+        delays.removeIf(
+                delay -> !regionNames.contains(delay.firstRegion()) || !regionNames.contains(delay.secondRegion()));
         return delays;
     }
 

@@ -120,6 +120,11 @@ final class NodeProcess {
                         requireNonNullElse(listen.httpPort(), node.httpPort()));
     }
 
+    boolean isListening() {
+        return Ports.isListening(
+                readListenAddress(), cluster.topology().jurisdictions().size() > 1);
+    }
+
     private Path readDataDirectory() {
         return readConfig().dataDirectory();
     }

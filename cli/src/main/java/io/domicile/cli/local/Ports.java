@@ -80,9 +80,13 @@ final class Ports {
         }
     }
 
-    /** Returns whether all ports of {@code node} accept connections. Binding them to find out could fail its start. */
-    static boolean isListening(Topology.Node node) {
-        for (int port : listPorts(node)) {
+    /**
+     * Returns whether all ports of {@code node} accept connections. Binding them to find out could fail its start.
+     *
+     * @param hasBorder false in a cluster of one jurisdiction, whose nodes do not bind their border ports
+     */
+    static boolean isListening(Topology.Node node, boolean hasBorder) {
+        for (int port : hasBorder ? listPorts(node) : List.of(node.httpPort(), node.port())) {
             try (Socket socket = new Socket()) {
                 socket.connect(new InetSocketAddress(LocalTopology.HOST, port), CONNECT_TIMEOUT_MILLIS);
             } catch (IOException notListening) {

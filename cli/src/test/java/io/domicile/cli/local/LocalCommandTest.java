@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,29 @@ class LocalCommandTest {
                 .assertFailure("invalid_argument", "--base-port must be from 1024 to 65509");
         CommandResult.runCommand("local", "start", "--dir", root, "--shards", 0)
                 .assertFailure("invalid_argument", "shard_count");
+        CommandResult.runCommand("local", "start", "--dir", root, "--jurisdictions", "uk=1")
+                .assertFailure("invalid_argument", "'uk', which is not one of eu, us, br");
+        CommandResult.runCommand("local", "start", "--dir", root, "--jurisdictions", "eu=1,us=0")
+                .assertFailure("invalid_argument", "must give us from 1 to 16 nodes per region");
+        CommandResult.runCommand("local", "start", "--dir", root, "--jurisdictions", "eu=1", "--nodes-per-region", 2)
+                .assertFailure("invalid_argument", "cannot be combined");
+    }
+
+    @Test
+    void givesEachListedJurisdictionItsOwnSize() throws IOException {
+        LocalOptions options =
+                new LocalOptions(1, LocalOptions.createOnFreePorts(1, true).basePort(), true, Map.of("eu", 2, "br", 1));
+        LocalCluster.create(root, options, _ -> {});
+
+        LocalCluster reopened = LocalCluster.open(root, _ -> {});
+        assertThat(reopened.getOptions()).isEqualTo(options);
+        assertThat(reopened.getDirectory().topology().listJurisdictionNames()).containsExactly("eu", "br");
+        assertThat(reopened.listNodeNames("eu-3")).containsExactly("eu-3-0", "eu-3-1");
+        assertThat(reopened.listNodeNames("br-3")).containsExactly("br-3-0");
+        assertThat(reopened.getDirectory().topology().getEmulatedRoundTripMillis("eu-1", "br-2"))
+                .isEqualTo(150);
+        CommandResult.runCommand("local", "start", "--dir", root, "--nodes-per-region", 1)
+                .assertFailure("invalid_argument", "created with: --jurisdictions ");
     }
 
     @Test
