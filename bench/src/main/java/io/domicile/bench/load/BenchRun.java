@@ -10,6 +10,7 @@ import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.LatencyBaseline;
 import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.Workload;
 import io.domicile.client.DomicileException;
 import io.domicile.transport.EventLoops;
@@ -19,10 +20,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload, from loading the customers to the report. Closing it closes its clients. */
 public final class BenchRun implements AutoCloseable {
@@ -59,7 +62,7 @@ public final class BenchRun implements AutoCloseable {
             int coreCount,
             ProgressListener progress) {
         workload.requireJurisdictions(cluster.getTopology());
-        workload.faults().forEach(fault -> FaultRunner.Target.resolve(cluster.getTopology(), fault.target()));
+        workload.faults().forEach(fault -> FaultRunner.Target.requireValidTarget(cluster.getTopology(), fault));
         if (!workload.faults().isEmpty() && !cluster.canInjectFaults()) {
             throw new IllegalArgumentException("workload " + workload.name()
                     + " has faults, which need a local cluster and one generator, or --external-faults;"
@@ -108,6 +111,7 @@ public final class BenchRun implements AutoCloseable {
 
     private int[] findStandIns() {
         return regions.findStandIns(workload.faults().stream()
+                .filter(fault -> !fault.action().changesMembership())
                 .flatMap(fault ->
                         FaultRunner.Target.resolve(cluster.getTopology(), fault.target())
                                 .nodeRegions()
@@ -122,6 +126,7 @@ public final class BenchRun implements AutoCloseable {
         CompletableFuture<Void> heapTuning = CompletableFuture.runAsync(
                 () -> cluster.populateGeneratorHeap(heapBytes),
                 Thread.ofPlatform().name("heap-tuning").daemon()::start);
+        MemorySample initialMemory = measureMemory();
         long loadStartNanos = System.nanoTime();
         CustomerSweep.visitCustomers(
                 population.getCustomers(),
@@ -170,6 +175,11 @@ public final class BenchRun implements AutoCloseable {
         verifier.verifyRecords();
         List<LocalNode> localNodes = cluster.listLocalNodes();
         BenchReport.ByteSearch byteSearch = localNodes.isEmpty() ? null : verifier.searchFiles(contents, localNodes);
+        Map<ScaleFigure, Double> scaleFigures = measurement.collectScaleFigures();
+        MemorySample finalMemory = measureMemory();
+        if (initialMemory != null && finalMemory != null) {
+            finalMemory.recordGrowth(initialMemory, workload.customers(), scaleFigures);
+        }
 
         List<String> notes = new ArrayList<>(initialNotes);
         if (localNodes.isEmpty()) {
@@ -213,8 +223,19 @@ public final class BenchRun implements AutoCloseable {
                 measurement.collectPlacementStatistics(),
                 moveSampler.summarizeChecks(),
                 faults,
+                scaleFigures,
                 byteSearch,
                 collector.collectStatistics());
+    }
+
+    /** Returns null unless the workload limits the memory, and this is the only generator of local nodes that all run. */
+    private @Nullable MemorySample measureMemory() throws IOException {
+        List<LocalNode> nodes = cluster.listLocalNodes();
+        boolean isMeasurable =
+                share.count() == 1 && !nodes.isEmpty() && nodes.stream().allMatch(node -> node.pid() != null);
+        return isMeasurable && workload.limits().scale().containsKey(ScaleFigure.HEAP_BYTES_PER_CUSTOMER)
+                ? MemorySample.measureMemory(nodes)
+                : null;
     }
 
     /** If the exchange fails, this generator's own report goes to the progress listener, so that it is not lost. */

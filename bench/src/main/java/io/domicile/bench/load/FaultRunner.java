@@ -4,12 +4,15 @@ import io.domicile.bench.BenchCluster;
 import io.domicile.bench.FaultAction;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.Workload;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +52,18 @@ final class FaultRunner {
     /** The region of each node that has not led its groups since its fault. */
     private final Map<String, Integer> downNodes = new HashMap<>();
 
+    /** The nodes that are paused periodically. */
+    private final Set<String> throttledNodes = new HashSet<>();
+
+    /** The region of each node that is throttled, or has not led its groups since. */
+    private final Map<String, Integer> slowNodes = new HashMap<>();
+
+    /** The nodes that have not restarted since they lost their disks. */
+    private final Set<String> wipedNodes = new HashSet<>();
+
+    /** The latest addition or drain of each region. */
+    private final Map<Integer, Rebalance> latestRebalances = new HashMap<>();
+
     /** For each jurisdiction in which a fault explains elections, the time at which that ends. */
     private final Map<Integer, Long> electionGraceEndNanos = new HashMap<>();
 
@@ -56,6 +71,7 @@ final class FaultRunner {
     private final Map<NodeRecovery, CompletableFuture<List<ShardReport>>> recoveryQueries = new LinkedHashMap<>();
 
     private final List<NodeRecovery> recoveries = new ArrayList<>();
+    private final List<Rebalance> rebalances = new ArrayList<>();
     private final List<BenchReport.FaultStep> steps = new ArrayList<>();
 
     /** A node, region or jurisdiction, with the region of each of its nodes. */
@@ -84,6 +100,18 @@ final class FaultRunner {
                     RegionMap.getJurisdiction(nodeRegions.values().iterator().next()),
                     nodeRegions);
         }
+
+        /** Throws {@link IllegalArgumentException} unless the target of {@code fault} exists and suits its action. */
+        static void requireValidTarget(Topology topology, Workload.Fault fault) {
+            String name = resolve(topology, fault.target()).name();
+            if (fault.action() == FaultAction.ADD_NODE
+                    && topology.findRegion(name).isEmpty()) {
+                throw new IllegalArgumentException("the target of add_node must be a region, not '" + name + "'");
+            }
+            if (fault.action() == FaultAction.DRAIN && topology.findNode(name).isEmpty()) {
+                throw new IllegalArgumentException("the target of drain must be a node, not '" + name + "'");
+            }
+        }
     }
 
     FaultRunner(BenchCluster cluster, RunContext context, ProgressListener progress) {
@@ -106,7 +134,7 @@ final class FaultRunner {
             applyFault(fault.action(), fault.target());
         }
         pollUntil(RunClock.toNanos(context.workload().durationSeconds()));
-        for (Map.Entry<String, FaultAction> node : new LinkedHashMap<>(stoppedNodes).entrySet()) {
+        for (Map.Entry<String, FaultAction> node : collectUndoActions().entrySet()) {
             applyFault(node.getValue(), node.getKey());
         }
         while (recoveryQueries.keySet().stream().anyMatch(recovery -> recovery.getResult() == null)) {
@@ -116,10 +144,17 @@ final class FaultRunner {
 
     /** Brings back the nodes that an interrupted timeline left stopped. Call it after the thread has ended. */
     void restoreNodes() throws IOException, InterruptedException {
-        for (Map.Entry<String, FaultAction> node : stoppedNodes.entrySet()) {
+        for (Map.Entry<String, FaultAction> node : collectUndoActions().entrySet()) {
             cluster.injectFault(node.getValue(), node.getKey());
         }
         stoppedNodes.clear();
+        throttledNodes.clear();
+    }
+
+    /** Adds the figures of the recoveries and rebalances. Call it after the thread has ended. */
+    void recordFigures(Map<ScaleFigure, Double> figures) {
+        recoveries.forEach(recovery -> recovery.recordFigures(figures));
+        rebalances.forEach(rebalance -> rebalance.recordFigure(figures));
     }
 
     /** Ends the count of elections. Call it after the thread has ended. */
@@ -133,8 +168,46 @@ final class FaultRunner {
                 elections.countElections());
     }
 
+    private Map<String, FaultAction> collectUndoActions() {
+        Map<String, FaultAction> actions = new LinkedHashMap<>(stoppedNodes);
+        throttledNodes.forEach(node -> actions.putIfAbsent(node, FaultAction.RESUME));
+        return actions;
+    }
+
     private void applyFault(FaultAction action, String targetName) throws IOException, InterruptedException {
         Target target = Target.resolve(cluster.getTopology(), targetName);
+        switch (action) {
+            case SLOW -> throttleNodes(target);
+            case ADD_NODE, DRAIN -> changeMembership(action, target);
+            case PAUSE, RESUME, KILL, WIPE, RESTART -> stopOrStartNodes(action, target);
+        }
+    }
+
+    private void injectStep(FaultAction action, Target target) throws IOException, InterruptedException {
+        steps.add(new BenchReport.FaultStep(clock.getNanos() / 1e9, action, target.name()));
+        progress.reportProgress("fault: " + action.name().toLowerCase(Locale.ROOT) + " " + target.name());
+        cluster.injectFault(action, target.name());
+    }
+
+    /** A slow node is no loss: it suspends no limit, and explains no election. */
+    private void throttleNodes(Target target) throws IOException, InterruptedException {
+        if (!Collections.disjoint(stoppedNodes.keySet(), target.nodeRegions().keySet())) {
+            throw new IOException("fault target '" + target.name() + "' has a stopped node, which cannot be slow");
+        }
+        throttledNodes.addAll(target.nodeRegions().keySet());
+        slowNodes.putAll(target.nodeRegions());
+        injectStep(FaultAction.SLOW, target);
+        publishDownRegions();
+    }
+
+    private void changeMembership(FaultAction action, Target target) throws IOException, InterruptedException {
+        int region = target.nodeRegions().values().iterator().next();
+        rebalances.add(new Rebalance(action, region, clock.getNanos()));
+        latestRebalances.put(region, rebalances.getLast());
+        injectStep(action, target);
+    }
+
+    private void stopOrStartNodes(FaultAction action, Target target) throws IOException, InterruptedException {
         int jurisdiction = target.jurisdiction();
         Set<String> nodes = target.nodeRegions().keySet();
         boolean isReturn = action == FaultAction.RESTART || action == FaultAction.RESUME;
@@ -155,12 +228,13 @@ final class FaultRunner {
             // afterwards.
             publishDownRegions();
         }
-        steps.add(new BenchReport.FaultStep(startNanos / 1e9, action, targetName));
-        progress.reportProgress("fault: " + action.name().toLowerCase(Locale.ROOT) + " " + targetName);
-        cluster.injectFault(action, targetName);
+        injectStep(action, target);
         if (isReturn) {
             beginRecovery(action, target, startNanos);
+        } else if (action == FaultAction.WIPE) {
+            wipedNodes.addAll(nodes);
         }
+        throttledNodes.removeAll(nodes);
         publishDownRegions();
         updatePossibleQuorumLoss(jurisdiction);
         history.certainQuorumLosses().setOpen(jurisdiction, countSilentRegions(jurisdiction) >= 2, clock.getNanos());
@@ -185,8 +259,10 @@ final class FaultRunner {
 
     private void beginRecovery(FaultAction action, Target target, long startNanos) {
         Map<String, Integer> returnedNodes = new HashMap<>(target.nodeRegions());
-        // A resume has no effect on a node that is running or was killed.
-        returnedNodes.keySet().removeIf(node -> action == FaultAction.RESUME && stoppedNodes.get(node) != action);
+        // A resume has no effect on a node that runs at full speed or was killed.
+        Map<String, FaultAction> undoActions = collectUndoActions();
+        returnedNodes.keySet().removeIf(node -> action == FaultAction.RESUME && undoActions.get(node) != action);
+        boolean lackedQuorum = countSilentRegions(target.jurisdiction()) >= 2;
         stoppedNodes.keySet().removeAll(returnedNodes.keySet());
         if (action == FaultAction.RESTART) {
             elections.addRestart(Set.copyOf(returnedNodes.keySet()));
@@ -194,9 +270,14 @@ final class FaultRunner {
         if (!returnedNodes.isEmpty()) {
             NodeRecovery recovery = new NodeRecovery(
                     new Target(target.name(), target.jurisdiction(), returnedNodes),
-                    startNanos,
+                    new NodeRecovery.Start(
+                            startNanos,
+                            clock.getNanos(),
+                            wipedNodes.containsAll(returnedNodes.keySet()),
+                            lackedQuorum && countSilentRegions(target.jurisdiction()) < 2),
                     context.workload().limits().catchUpSeconds(),
                     cluster.getTopology().getCatalogPartition());
+            wipedNodes.removeAll(returnedNodes.keySet());
             recoveries.add(recovery);
             recoveryQueries.put(recovery, requestReports(target.jurisdiction()));
         }
@@ -231,7 +312,7 @@ final class FaultRunner {
     }
 
     private void publishDownRegions() {
-        context.regions().setDownRegions(downNodes.values(), listStoppedRegions());
+        context.regions().setDownRegions(downNodes.values(), listStoppedRegions(), slowNodes.values());
     }
 
     private void pollUntil(long endNanos) throws InterruptedException {
@@ -245,6 +326,9 @@ final class FaultRunner {
                 }
             }
             new LinkedHashMap<>(recoveryQueries).forEach(this::pollRecovery);
+            latestRebalances
+                    .values()
+                    .forEach(rebalance -> rebalance.observeTopology(cluster.getTopology(), clock.getNanos()));
         }
     }
 
@@ -269,6 +353,7 @@ final class FaultRunner {
         if (recovery.isLive()) {
             progress.reportProgress(target.name() + " leads its groups again");
             runningNodes.forEach(downNodes::remove);
+            runningNodes.stream().filter(node -> !throttledNodes.contains(node)).forEach(slowNodes::remove);
             publishDownRegions();
             recoveryQueries.remove(recovery);
         } else {

@@ -6,14 +6,18 @@ import io.domicile.bench.ProgressListener;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.PlacementStatistics;
 import io.domicile.bench.report.ServerCosts;
+import io.domicile.bench.report.ShardInterval;
 import io.domicile.bench.report.StatisticsCollector;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -92,6 +96,14 @@ final class Measurement {
 
     BenchReport.Faults summarizeFaults() {
         return faults.summarizeFaults();
+    }
+
+    Map<ScaleFigure, Double> collectScaleFigures() {
+        Map<ScaleFigure, Double> figures = new EnumMap<>(ScaleFigure.class);
+        faults.recordFigures(figures);
+        ShardInterval.recordFigures(
+                costSamples.getFirst().join(), costSamples.getLast().join(), figures);
+        return figures;
     }
 
     double getServerCpuSeconds() {

@@ -1,31 +1,50 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.report.BenchReport;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one resume or restart. They first catch up, and are live once they lead their regions' groups again. */
 final class NodeRecovery {
+    private static final String MERGE_COUNTER = "merges_finished";
+    private static final String COPY_COUNTER = "copy_bytes_received";
+
     private final FaultRunner.Target target;
-    private final long startNanos;
+    private final Start start;
     private final double limitSeconds;
     private final int catalogPartition;
     private @Nullable Double catchUpSeconds;
     private @Nullable Double liveSeconds;
     private boolean isCaughtUp;
+    private double quorumSeconds = Double.NaN;
+    private double rebuildSeconds = Double.NaN;
+    private List<ShardStatus> caughtUpStatuses = List.of();
+
+    /**
+     * How the recovery began.
+     *
+     * @param stepNanos when the resume or restart was requested
+     * @param runningNanos when the nodes ran and listened
+     * @param isRebuild all nodes have empty disks
+     */
+    record Start(long stepNanos, long runningNanos, boolean isRebuild, boolean restoresQuorum) {}
 
     private record GroupId(int partition, int home) {}
 
-    NodeRecovery(FaultRunner.Target target, long startNanos, double limitSeconds, int catalogPartition) {
+    NodeRecovery(FaultRunner.Target target, Start start, double limitSeconds, int catalogPartition) {
         this.target = target;
-        this.startNanos = startNanos;
+        this.start = start;
         this.limitSeconds = limitSeconds;
         this.catalogPartition = catalogPartition;
     }
@@ -51,7 +70,7 @@ final class NodeRecovery {
 
     /** Advances by the {@code reports} of all shards of the jurisdiction, which arrived at {@code nowNanos}. */
     void addReports(List<ShardReport> reports, long nowNanos) {
-        double seconds = (nowNanos - startNanos) / 1e9;
+        double seconds = (nowNanos - start.stepNanos()) / 1e9;
         List<ShardReport> ownReports = reports.stream()
                 .filter(report -> target.nodeRegions().containsKey(report.nodeName()))
                 .toList();
@@ -60,10 +79,52 @@ final class NodeRecovery {
             if (isCaughtUp || seconds > limitSeconds) {
                 catchUpSeconds = seconds;
             }
+            if (isCaughtUp) {
+                rebuildSeconds = (nowNanos - start.runningNanos()) / 1e9;
+                caughtUpStatuses = ownReports.stream()
+                        .flatMap(report -> report.status().stream())
+                        .toList();
+            }
         }
-        if (isCaughtUp && ownReports.stream().allMatch(report -> isLedFromHome(report, reports))) {
+        if (awaitsQuorum() && hasLeadersForAllGroups(reports)) {
+            quorumSeconds = seconds;
+        }
+        if (isCaughtUp && !awaitsQuorum() && ownReports.stream().allMatch(report -> isLedFromHome(report, reports))) {
             liveSeconds = seconds;
         }
+    }
+
+    void recordFigures(Map<ScaleFigure, Double> figures) {
+        if (start.restoresQuorum()) {
+            ScaleFigure.QUORUM_RECOVERY_SECONDS.recordWorst(figures, quorumSeconds);
+        }
+        if (start.isRebuild()) {
+            ScaleFigure.REBUILD_CUSTOMERS_PER_SECOND.recordWorst(
+                    figures, sumStatuses(ShardStatus::getCustomerCount) / rebuildSeconds);
+            ScaleFigure.REBUILD_MEGABYTES_PER_SECOND.recordWorst(
+                    figures,
+                    sumStatuses(status -> status.getCountersOrDefault(COPY_COUNTER, 0)) / 1e6 / rebuildSeconds);
+        }
+        figures.merge(
+                ScaleFigure.MERGES, sumStatuses(status -> status.getCountersOrDefault(MERGE_COUNTER, 0)), Math::max);
+    }
+
+    private double sumStatuses(ToDoubleFunction<ShardStatus> figure) {
+        return caughtUpStatuses.stream().mapToDouble(figure).sum();
+    }
+
+    private boolean awaitsQuorum() {
+        return start.restoresQuorum() && Double.isNaN(quorumSeconds);
+    }
+
+    private boolean hasLeadersForAllGroups(List<ShardReport> reports) {
+        long ledGroupCount = reports.stream()
+                .flatMap(NodeRecovery::listGroups)
+                .filter(group -> group.getLeading() && group.getCaughtUp() && group.getPartition() != catalogPartition)
+                .map(group -> new GroupId(group.getPartition(), group.getHome()))
+                .distinct()
+                .count();
+        return ledGroupCount == (long) catalogPartition * Topology.REGION_COUNT;
     }
 
     private static boolean hasCaughtUp(ShardReport report) {

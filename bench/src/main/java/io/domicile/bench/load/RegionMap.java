@@ -33,15 +33,17 @@ final class RegionMap {
         /** The region that counts as the server, by the home and then by the region that served. */
         private final int[][] servers = new int[regionNames.size()][regionNames.size()];
 
-        Routes(BitSet downRegions, BitSet stoppedRegions) {
+        Routes(BitSet downRegions, BitSet stoppedRegions, BitSet slowRegions) {
+            BitSet impairedRegions = (BitSet) downRegions.clone();
+            impairedRegions.or(slowRegions);
             for (int region = 0; region < liveRegions.length; region++) {
-                int peer = findNearestPeer(region, downRegions);
-                liveRegions[region] = downRegions.get(region) ? peer : region;
+                liveRegions[region] = downRegions.get(region) ? findNearestPeer(region, downRegions) : region;
+                int peer = findNearestPeer(region, impairedRegions);
                 // Just after a quorum has returned there is no live peer, so a running one counts.
                 replicationNanos[region] =
                         roundTripNanos[region][peer != region ? peer : findNearestPeer(region, stoppedRegions)];
                 for (int served = 0; served < liveRegions.length; served++) {
-                    servers[region][served] = downRegions.get(region) ? served : region;
+                    servers[region][served] = impairedRegions.get(region) ? served : region;
                 }
             }
         }
@@ -63,7 +65,7 @@ final class RegionMap {
                         .mapToLong(to -> TimeUnit.MILLISECONDS.toNanos(topology.getEmulatedRoundTripMillis(from, to)))
                         .toArray())
                 .toArray(long[][]::new);
-        routes = new Routes(new BitSet(), new BitSet());
+        routes = new Routes(new BitSet(), new BitSet(), new BitSet());
     }
 
     static int getRegion(int jurisdiction, int home) {
@@ -94,7 +96,7 @@ final class RegionMap {
     /** Returns, by region, where the clients run while all of {@code down} are. A jurisdiction without any other uses its first. */
     int[] findStandIns(Collection<Integer> down) {
         BitSet downRegions = createBitSet(down);
-        return IntStream.of(new Routes(downRegions, downRegions).liveRegions)
+        return IntStream.of(new Routes(downRegions, downRegions, new BitSet()).liveRegions)
                 .map(region -> downRegions.get(region) ? getRegion(getJurisdiction(region), 0) : region)
                 .toArray();
     }
@@ -118,9 +120,12 @@ final class RegionMap {
         return roundTripNanos[clientRegion][findServedRegion(trace, clientRegion)];
     }
 
-    /** A region is {@code down} from a fault until it leads its groups again. {@code stopped} are those with a stopped node. */
-    void setDownRegions(Collection<Integer> down, Collection<Integer> stopped) {
-        routes = new Routes(createBitSet(down), createBitSet(stopped));
+    /**
+     * A region is {@code down} from a fault until it leads its groups again. {@code stopped} are those with a stopped node.
+     * A {@code slow} region counts as down in the floor, but its clients stay.
+     */
+    void setDownRegions(Collection<Integer> down, Collection<Integer> stopped, Collection<Integer> slow) {
+        routes = new Routes(createBitSet(down), createBitSet(stopped), createBitSet(slow));
     }
 
     private static BitSet createBitSet(Collection<Integer> regions) {

@@ -3,6 +3,7 @@ package io.domicile.bench.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.domicile.bench.FaultAction;
 import io.domicile.bench.workload.RunLimits;
+import io.domicile.bench.workload.ScaleFigure;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverCpuSeconds null if the nodes are remote
  * @param stealCores of the generator's machine; null if its kernel does not report steal
  * @param deviceBytesPerWrite null if the nodes are remote or on no block device, or no write was acknowledged
+ * @param scale the figures that apply to the run, without those of what did not finish
  * @param byteSearch null if the nodes are remote
  */
 public record BenchReport(
@@ -40,6 +42,7 @@ public record BenchReport(
         Placements placements,
         MoveChecks moveChecks,
         Faults faults,
+        Map<ScaleFigure, Double> scale,
         @Nullable ByteSearch byteSearch,
         Traffic traffic) {
     public static final int FORMAT_VERSION = 1;

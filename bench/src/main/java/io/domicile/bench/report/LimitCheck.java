@@ -3,9 +3,11 @@ package io.domicile.bench.report;
 import io.domicile.bench.report.BenchReport.Figures;
 import io.domicile.bench.report.BenchReport.Percentiles;
 import io.domicile.bench.workload.RunLimits;
+import io.domicile.bench.workload.ScaleFigure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a run's figures with its limits. */
@@ -62,6 +64,19 @@ final class LimitCheck {
         checkMaximum("unreachable_shards_without_fault", "cluster", elections.unreachableShardCount(), 0);
     }
 
+    void checkScale(Map<ScaleFigure, Double> figures) {
+        limits.scale().forEach((figure, limit) -> {
+            Double value = figures.get(figure);
+            if (value == null) {
+                failures.add(figure.getFieldName() + " (cluster): not finished or not measured in this run");
+            } else if (figure.isHigherBetter()) {
+                checkMinimum(figure.getFieldName(), "cluster", value, limit);
+            } else {
+                checkMaximum(figure.getFieldName(), "cluster", value, limit);
+            }
+        });
+    }
+
     /** A search that cannot see the customers where they reside proves nothing about other jurisdictions. */
     void checkByteSearch(BenchReport.ByteSearch search, int customerCount) {
         checkMinimum(
@@ -97,7 +112,8 @@ final class LimitCheck {
 
     private void checkMaximum(String limitName, String scope, double value, double limit) {
         if (value > limit) {
-            failures.add(String.format(Locale.ROOT, "%s (%s): %.1f exceeds %.1f", limitName, scope, value, limit));
+            String format = limit > 0 && limit < 1 ? "%s (%s): %.3f exceeds %.3f" : "%s (%s): %.1f exceeds %.1f";
+            failures.add(String.format(Locale.ROOT, format, limitName, scope, value, limit));
         }
     }
 

@@ -3,11 +3,14 @@ package io.domicile.bench.report;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.bench.FaultAction;
 import io.domicile.bench.workload.RunLimits;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.protocol.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverCpuSeconds 0 if the nodes are remote
  * @param stealCores null if the kernel does not report steal
  * @param deviceBytes null if the nodes are remote or on no block device
+ * @param scale NaN for what did not finish
  * @param byteSearch null if the nodes are remote
  */
 public record RunResult(
@@ -41,9 +45,10 @@ public record RunResult(
         PlacementStatistics placements,
         BenchReport.MoveChecks moveChecks,
         BenchReport.Faults faults,
+        Map<ScaleFigure, Double> scale,
         BenchReport.@Nullable ByteSearch byteSearch,
         TrafficStatistics traffic) {
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** With more steal, the latencies of a run on one machine are those of its host. */
     private static final double MAX_STEAL_CORES = 0.5;
@@ -91,6 +96,8 @@ public record RunResult(
         check.checkTraffic(traffic, baseline);
         check.checkPlacements(placementFigures);
         check.checkFaults(faults);
+        Map<ScaleFigure, Double> scale = mergeScaleFigures(results, faults.steps(), traffic.windows());
+        check.checkScale(scale);
         if (byteSearch != null) {
             check.checkByteSearch(byteSearch, settings.customers());
         }
@@ -138,8 +145,31 @@ public record RunResult(
                                 .mapToLong(result -> result.moveChecks.searchedMoveCount())
                                 .sum()),
                 faults,
+                scale,
                 byteSearch,
                 traffic);
+    }
+
+    private static Map<ScaleFigure, Double> mergeScaleFigures(
+            List<RunResult> results, List<BenchReport.FaultStep> steps, List<BenchReport.Window> windows) {
+        Map<ScaleFigure, Double> figures = new EnumMap<>(ScaleFigure.class);
+        results.forEach(result -> result.scale.forEach((figure, value) -> figure.recordWorst(figures, value)));
+        double durationSeconds = results.getFirst().settings.durationSeconds();
+        for (int index = 0; index < steps.size(); index++) {
+            if (steps.get(index).action() == FaultAction.SLOW) {
+                double endSeconds =
+                        index + 1 < steps.size() ? steps.get(index + 1).atSeconds() : durationSeconds;
+                ScaleFigure.LATENCY_RECOVERY_SECONDS.recordWorst(
+                        figures,
+                        LatencyRecovery.findRecoverySeconds(
+                                windows,
+                                durationSeconds / windows.size(),
+                                steps.get(index).atSeconds(),
+                                endSeconds));
+            }
+        }
+        figures.values().removeIf(value -> !Double.isFinite(value));
+        return figures;
     }
 
     /** The payments that probe placement changes are no goodput, but the devices write them too. */

@@ -91,6 +91,7 @@ final class TextReport {
         }
         BenchReport.Elections elections = report.faults().withoutFault();
         appendLine("Without a fault: %d elections, %d handovers", elections.electionCount(), elections.handoverCount());
+        report.scale().forEach((figure, value) -> appendLine("Scale: %s %,.3f", figure.getFieldName(), value));
         if (report.traffic().total().exemptCount() > 0) {
             appendLine(
                     "Without a quorum: %,d exempt requests",

@@ -1,12 +1,16 @@
 package io.domicile.bench.workload;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The limits that a run must keep to pass. Latency limits are relative to the floor. An omitted limit is 0 in JSON.
  *
  * @param exemptRegions has no effect; it is accepted so that workload files of the first release stay valid
+ * @param scale the limits of the scale figures that the run must have
  */
 public record RunLimits(
         double readP99Millis,
@@ -17,8 +21,9 @@ public record RunLimits(
         double moveStallMillis,
         double moveDoneP99Millis,
         double catchUpSeconds,
-        List<String> exemptRegions) {
-    public static final RunLimits DEFAULT = new RunLimits(0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        List<String> exemptRegions,
+        Map<ScaleFigure, Double> scale) {
+    public static final RunLimits DEFAULT = new RunLimits(0, 0, 0, 0, 0, 0, 0, 0, List.of(), Map.of());
 
     public RunLimits {
         readP99Millis = applyDefault("read_p99_millis", readP99Millis, 5);
@@ -30,6 +35,9 @@ public record RunLimits(
         moveDoneP99Millis = applyDefault("move_done_p99_millis", moveDoneP99Millis, 5000);
         catchUpSeconds = applyDefault("catch_up_seconds", catchUpSeconds, 60);
         exemptRegions = List.copyOf(Objects.requireNonNullElse(exemptRegions, List.of()));
+        scale = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(scale, Map.of())));
+        scale.forEach((figure, limit) ->
+                Validation.requireRange("scale." + figure.getFieldName(), limit, 0, Integer.MAX_VALUE));
     }
 
     private static double applyDefault(String field, double value, double defaultValue) {

@@ -31,7 +31,16 @@ public final class WorkloadReader {
             "large-move",
             "rebuild",
             "restart",
-            "rolling-restart");
+            "rolling-restart",
+            "scale-add-drain",
+            "scale-memory",
+            "scale-long-outage",
+            "scale-second-failure",
+            "scale-second-failure-merge",
+            "scale-rebuild",
+            "scale-restart",
+            "scale-slow-node",
+            "scale-clients");
 
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final ObjectMapper MAPPER = Json.createMapper()

@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -318,7 +319,7 @@ class PassRulesTest {
         @CsvSource({"59, eu-1, misses (eu-1)", "121, eu-1, misses (eu-1)", "80, us-1, misses (us-1)"})
         void countsMissOutsideQuorumLossAlsoInExemptRegion(double atSeconds, String home, String expectedFailure)
                 throws Exception {
-            run.limits = new RunLimits(0, 0, 0, 0, 0, 0, 0, 0, List.of("eu-1", "eu-2", "eu-3", "us-1"));
+            run.limits = new RunLimits(0, 0, 0, 0, 0, 0, 0, 0, List.of("eu-1", "eu-2", "eu-3", "us-1"), Map.of());
             addQuorumLoss();
             run.addDrop(atSeconds, home);
             assertThat(listFailures()).contains(expectedFailure);

@@ -40,6 +40,7 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
     static final double INJECTION_SECONDS = 0.2;
 
     final List<LocalNode> localNodes = new ArrayList<>();
+    final List<String> injectedSteps = new ArrayList<>();
     double catchUpSeconds = 10;
     double leadSeconds = 30;
     double rehomeSeconds = 0.01;
@@ -68,6 +69,10 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
 
     @Override
     public void injectFault(FaultAction action, String target) {
+        injectedSteps.add(action + " " + target);
+        if (action == FaultAction.SLOW || action.changesMembership()) {
+            return;
+        }
         boolean isReturn = action == FaultAction.RESUME || action == FaultAction.RESTART;
         for (String node :
                 FaultRunner.Target.resolve(TOPOLOGY, target).nodeRegions().keySet()) {
@@ -162,6 +167,8 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
         double upSeconds = clock.getSeconds() - returnSeconds.getOrDefault(node, Double.NEGATIVE_INFINITY);
         ShardStatus status = ShardStatus.newBuilder()
                 .putCounters("elections_won", electionCounts.getOrDefault(node, 0L))
+                .putCounters("copy_bytes_received", 500_000_000)
+                .setCustomerCount(1_000_000)
                 .addGroups(GroupStatus.newBuilder()
                         .setHome(home)
                         .setCaughtUp(upSeconds >= catchUpSeconds)

@@ -14,6 +14,7 @@ import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.report.WindowRecorder;
 import io.domicile.bench.workload.RunLimits;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.WeightedSampler;
 import io.domicile.bench.workload.Workload;
 import io.domicile.bench.workload.WorkloadReader;
@@ -25,7 +26,9 @@ import io.domicile.client.ResultView;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -195,6 +198,8 @@ final class ScriptedRun {
             runner.abandonRequests(clock.getNanos());
         }
         recorder.publishWindow();
+        Map<ScaleFigure, Double> scaleFigures = new EnumMap<>(ScaleFigure.class);
+        faultRunner.recordFigures(scaleFigures);
         RunResult result = new RunResult(
                 RunResult.FORMAT_VERSION,
                 new BenchReport.Settings("bank", CUSTOMER_COUNT, rate, 0, 20, 300, 1, 1, 1),
@@ -210,6 +215,7 @@ final class ScriptedRun {
                 placements.getStatistics(),
                 sampler.summarizeChecks(),
                 faultRunner.summarizeFaults(),
+                scaleFigures,
                 byteSearch,
                 collector.collectStatistics());
         return RunResult.createReport(List.of(result), limits, baseline);

@@ -3,6 +3,7 @@ package io.domicile.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.bench.workload.RunLimits;
+import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.WorkloadReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,6 +96,7 @@ class RunResultTest {
                 placements,
                 new BenchReport.MoveChecks(0, 0),
                 faults,
+                Map.of(ScaleFigure.ADD_NODE_SECONDS, 3.0, ScaleFigure.DRAIN_SECONDS, Double.NaN),
                 null,
                 collector.collectStatistics());
     }

@@ -50,6 +50,8 @@ class WorkloadTest {
             "rate": 100,        | "rate": 100                     | line 1
             "customers": 10     | "customers": 1.5                | at customers
             "format_version": 1 | "format_version": 2             | format_version must be 1, not 2
+            "rate": 100         | "rate": 1, "limits": {"scale": {"merges": -1}} | scale.merges must be from 0
+            "rate": 100         | "rate": 1, "limits": {"scale": {"merge": 1}}   | drain_seconds
             "bytes": 64         | "bytes": 8                      | at cohorts[0].records[0]: bytes must be from 16
             "bytes": 64         | "bytes": []                     | a distribution needs at least one element
             "count": 1,         | "count": null,                  | count is required
@@ -171,7 +173,7 @@ class WorkloadTest {
                         new Workload.Fault(120, FaultAction.PAUSE, "eu-1"),
                         new Workload.Fault(180, FaultAction.KILL, "eu-1"),
                         new Workload.Fault(180, FaultAction.RESTART, "eu-1"));
-        assertThat(bank.limits()).isEqualTo(new RunLimits(5, 10, 50, 1500, 1500, 5000, 5000, 60, List.of()));
+        assertThat(bank.limits()).isEqualTo(new RunLimits(5, 10, 50, 1500, 1500, 5000, 5000, 60, List.of(), Map.of()));
     }
 
     @Test

@@ -24,18 +24,35 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The load generator's view of a cluster directory.
- *
- * @param local null if the nodes run on other machines, where their processes and files are out of reach
- * @param canInjectFaults whether the workload may have faults; without {@code local}, the operator applies them
- */
-public record DirectoryBenchCluster(
-        ClusterDirectory directory, @Nullable LocalCluster local, boolean canInjectFaults) implements BenchCluster {
+/** The load generator's view of a cluster directory. */
+public final class DirectoryBenchCluster implements BenchCluster {
     /** The time within which the operator applies an external fault. Clients must not learn of it earlier. */
     private static final Duration EXTERNAL_FAULT_DELAY = Duration.ofSeconds(1);
 
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
+
+    private final ClusterDirectory directory;
+    private final @Nullable LocalCluster local;
+    private final @Nullable LocalFaults localFaults;
+    private final boolean canInjectFaults;
+
+    /**
+     * Creates the view of {@code directory}.
+     *
+     * @param local null if the nodes run on other machines, where their processes and files are out of reach
+     * @param canInjectFaults whether the workload may have faults; without {@code local}, the operator applies them
+     */
+    public DirectoryBenchCluster(ClusterDirectory directory, @Nullable LocalCluster local, boolean canInjectFaults) {
+        this.directory = directory;
+        this.local = local;
+        this.canInjectFaults = canInjectFaults;
+        localFaults = local == null ? null : new LocalFaults(local);
+    }
+
+    @Override
+    public boolean canInjectFaults() {
+        return canInjectFaults;
+    }
 
     @Override
     public Topology getTopology() {
@@ -76,16 +93,10 @@ public record DirectoryBenchCluster(
 
     @Override
     public void injectFault(FaultAction action, String target) throws IOException, InterruptedException {
-        if (local == null) {
+        if (localFaults == null) {
             Thread.sleep(EXTERNAL_FAULT_DELAY);
-            return;
-        }
-        switch (action) {
-            case PAUSE -> local.pause(target);
-            case RESUME -> local.resume(target);
-            case KILL -> local.kill(target);
-            case WIPE -> local.wipe(target);
-            case RESTART -> local.restart(target);
+        } else {
+            localFaults.injectFault(action, target);
         }
     }
 

@@ -1,0 +1,38 @@
+package io.domicile.bench.workload;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.Map;
+
+/** The figures that only some runs have, and that have no limit by default. docs/benchmark.md defines them. */
+public enum ScaleFigure {
+    /** The growth of the live heap per replica of a customer. */
+    HEAP_BYTES_PER_CUSTOMER,
+    /** Probes, lease renewals and attempts that were not served. */
+    EXTRA_REQUESTS_PER_OPERATION,
+    ADD_NODE_SECONDS,
+    DRAIN_SECONDS,
+    /** The merges by which returning nodes caught up. */
+    MERGES,
+    REBUILD_CUSTOMERS_PER_SECOND,
+    REBUILD_MEGABYTES_PER_SECOND,
+    /** From the step that restores a quorum until every group has a leader that has caught up. */
+    QUORUM_RECOVERY_SECONDS,
+    /** From a {@code slow} step until p99 is normal again. */
+    LATENCY_RECOVERY_SECONDS;
+
+    @JsonValue
+    public String getFieldName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns whether a limit of this figure is a minimum. */
+    public boolean isHigherBetter() {
+        return this == MERGES || this == REBUILD_CUSTOMERS_PER_SECOND || this == REBUILD_MEGABYTES_PER_SECOND;
+    }
+
+    /** Keeps the worse of {@code value} and the one in {@code figures}. NaN, for what never finished, is the worst. */
+    public void recordWorst(Map<ScaleFigure, Double> figures, double value) {
+        figures.merge(this, value, isHigherBetter() ? Math::min : Math::max);
+    }
+}
