@@ -16,9 +16,20 @@ public record ShardInterval(ShardStatus start, ShardStatus end) {
                 .map(report -> new ShardInterval(
                         findStatusOfSameProcess(start, report), report.status().orElseThrow()))
                 .toList();
+        shards.forEach(shard -> ScaleFigure.LOOP_STEP_MILLIS.recordWorst(figures, shard.findLongestStepMillis()));
         double servedCount = sumIncreases(shards, "operations_served");
         ScaleFigure.EXTRA_REQUESTS_PER_OPERATION.recordWorst(
                 figures, sumIncreases(shards, "requests") / servedCount - 1);
+    }
+
+    private double findLongestStepMillis() {
+        List<Long> startCounts = start.getCosts().getStepCpuCountsList();
+        for (int index = end.getCosts().getStepCpuCountsCount() - 1; index >= 0; index--) {
+            if (end.getCosts().getStepCpuCounts(index) > (startCounts.isEmpty() ? 0 : startCounts.get(index))) {
+                return end.getCosts().getStepBoundsMicros(index) / 1e3;
+            }
+        }
+        return 0;
     }
 
     private static double sumIncreases(List<ShardInterval> shards, String counter) {

@@ -6,6 +6,8 @@ import java.util.Map;
 
 /** The figures that only some runs have, and that have no limit by default. docs/benchmark.md defines them. */
 public enum ScaleFigure {
+    /** The upper bound of the histogram bucket of the longest step of a shard's loop, in CPU time. */
+    LOOP_STEP_MILLIS,
     /** The growth of the live heap per replica of a customer. */
     HEAP_BYTES_PER_CUSTOMER,
     /** Probes, lease renewals and attempts that were not served. */

@@ -1,0 +1,49 @@
+package io.domicile.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.bench.workload.ScaleFigure;
+import io.domicile.client.ShardReport;
+import io.domicile.protocol.wire.NodeCosts;
+import io.domicile.protocol.wire.ShardCosts;
+import io.domicile.protocol.wire.ShardStatus;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardIntervalTest {
+    @ParameterizedTest
+    @CsvSource({"1, 10, 0.5", "2, 1000, 0.25"})
+    void omitsWhatPrecedesStartUnlessProcessIsNewer(
+            long startedAtMillis, double expectedStepMillis, double expectedExtraRequests) {
+        Map<ScaleFigure, Double> figures = new EnumMap<>(ScaleFigure.class);
+        ShardInterval.recordFigures(
+                createSnapshot(1, 100, 100, List.of(5L, 1L, 1L)),
+                createSnapshot(startedAtMillis, 250, 200, List.of(9L, 2L, 1L)),
+                figures);
+        assertThat(figures)
+                .containsEntry(ScaleFigure.LOOP_STEP_MILLIS, expectedStepMillis)
+                .containsEntry(ScaleFigure.EXTRA_REQUESTS_PER_OPERATION, expectedExtraRequests);
+    }
+
+    private static ServerCosts.Snapshot createSnapshot(
+            long startedAtMillis, long requestCount, long servedCount, List<Long> stepCounts) {
+        ShardStatus status = ShardStatus.newBuilder()
+                .putCounters("requests", requestCount)
+                .putCounters("operations_served", servedCount)
+                .setCosts(ShardCosts.newBuilder()
+                        .addAllStepBoundsMicros(List.of(2_000L, 10_000L, 1_000_000L))
+                        .addAllStepCpuCounts(stepCounts))
+                .setNodeCosts(NodeCosts.newBuilder().setStartedAtMillis(startedAtMillis))
+                .build();
+        return new ServerCosts.Snapshot(
+                0,
+                Map.of(
+                        "eu",
+                        List.of(new ShardReport(
+                                "node", "region", 0, Optional.of(status), List.of(), Optional.empty()))));
+    }
+}
