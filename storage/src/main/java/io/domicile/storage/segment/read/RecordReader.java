@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
 public final class RecordReader implements AutoCloseable {
+    /** With more extents, the search for a key is too slow to repeat for each record that a copy reads. */
+    private static final int MAX_UNCACHED_EXTENT_COUNT = 4;
+
     private final CustomerIndex index;
     private final HeaderCache headerCache;
     private final RecordCache cache;
@@ -170,10 +173,19 @@ public final class RecordReader implements AutoCloseable {
 
     public @Nullable StoredRecord getRecord(Digest digest, ByteString key) {
         Customer customer = findIntactCustomer(digest.high(), digest.low());
+        if (customer == null) {
+            return null;
+        }
         RecordView record = new RecordView();
-        boolean found = customer != null
-                && readLayers(customer, false, () -> layers.readRecord(customer, Slice.copyOf(key), true, record));
-        return found ? record.toMessage() : null;
+        // A listing reads one record of every customer, which would evict the extents that requests use.
+        extentReader.setFillsCache(customer.extents.length > MAX_UNCACHED_EXTENT_COUNT);
+        try {
+            boolean isFound =
+                    readLayers(customer, false, () -> layers.readRecord(customer, Slice.copyOf(key), true, record));
+            return isFound ? record.toMessage() : null;
+        } finally {
+            extentReader.setFillsCache(true);
+        }
     }
 
     public void scanRecords(

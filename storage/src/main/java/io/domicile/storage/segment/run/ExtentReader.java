@@ -36,6 +36,7 @@ public final class ExtentReader {
     private final LongArrayList queuedEvictions = new LongArrayList();
 
     private int blockBufferBytes;
+    private boolean fillsCache = true;
     private long largeBlockByteCount;
     private long maxBlockBytes = Long.MAX_VALUE;
 
@@ -52,6 +53,10 @@ public final class ExtentReader {
         // A block that exceeds the normal size has one record.
         maxBlockBytes =
                 byteCount == 0 ? Long.MAX_VALUE : (long) byteCount + settings.blockBytes() + 2 * Limits.MAX_KEY_BYTES;
+    }
+
+    public void setFillsCache(boolean newFillsCache) {
+        fillsCache = newFillsCache;
     }
 
     /** Returns the total size of the blocks above the normal size that this reader has read. */
@@ -115,7 +120,9 @@ public final class ExtentReader {
         Extent extent = cache.findExtent(address);
         if (extent == null) {
             Slice loaded = loadExtent(address);
-            cache.putExtent(address, loaded);
+            if (fillsCache) {
+                cache.putExtent(address, loaded);
+            }
             extent = new Extent(loaded.getArray(), loaded.getOffset(), loaded.getLength());
         }
         return extent;
