@@ -16,14 +16,16 @@ import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.StrictJson;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the output of {@code customer list}. It prints page by page, so the list need not fit into memory. */
 final class CustomerListing {
-    private static final String JSON_START = "{\"customers\": [";
+    private static final String JSON_START = "{\"customers\":[";
 
     @Option(
             names = "--quarantined",
@@ -42,7 +44,7 @@ final class CustomerListing {
     @Mixin
     private ConnectionOptions connection;
 
-    private long printedCount;
+    private boolean hasOutput;
 
     void printCustomers(Console console) {
         CommandException.requireArgument(limit == null || limit > 0, "--limit must be at least 1, not " + limit);
@@ -63,8 +65,8 @@ final class CustomerListing {
         if (console.isJson()) {
             console.getOutput()
                     .printf(
-                            "%s%n], \"cursor\": %s}%n",
-                            printedCount == 0 ? JSON_START : "", nextCursor == null ? "null" : '"' + nextCursor + '"');
+                            "%s],\"cursor\":%s}%n",
+                            hasOutput ? "" : JSON_START, nextCursor == null ? "null" : '"' + nextCursor + '"');
         } else if (nextCursor != null && !console.getOutput().checkError()) {
             console.printProgress("More customers may follow. Continue with: --cursor " + nextCursor);
         }
@@ -72,26 +74,42 @@ final class CustomerListing {
 
     /** Returns the cursor after the last printed page, or null at the end of the listing. */
     private @Nullable String printPages(Console console, DomicileClient client, CustomerQuery firstQuery) {
-        long maxCount = limit == null ? Long.MAX_VALUE : limit;
+        long remainingCount = limit == null ? Long.MAX_VALUE : limit;
         CustomerQuery query = firstQuery;
-        while (query != null && printedCount < maxCount && !console.getOutput().checkError()) {
-            CustomerPage page = readPage(
-                    client, query.withLimit((int) Math.min(maxCount - printedCount, Limits.MAX_LISTED_CUSTOMERS)));
-            StringBuilder text = new StringBuilder();
-            for (CustomerPage.Entry entry : page.customers()) {
-                if (console.isJson()) {
-                    text.append(printedCount == 0 ? JSON_START : ",")
-                            .append('\n')
-                            .append(encodeJson(CustomerPageJson.CustomerJson.of(entry)));
-                } else {
-                    text.append(formatLine(entry)).append('\n');
+        CompletableFuture<Void> output = CompletableFuture.completedFuture(null);
+        try {
+            while (query != null && remainingCount > 0) {
+                CustomerPage page =
+                        readPage(client, query.withLimit((int) Math.min(remainingCount, Limits.MAX_LISTED_CUSTOMERS)));
+                output.join();
+                if (console.getOutput().checkError()) {
+                    break;
                 }
-                printedCount++;
+                // The next page is read meanwhile.
+                output = CompletableFuture.runAsync(() -> printPage(console, page));
+                remainingCount -= page.customers().size();
+                query = page.nextQuery().orElse(null);
             }
-            console.getOutput().writeBytes(text.toString().getBytes(StandardCharsets.UTF_8));
-            query = page.nextQuery().orElse(null);
+        } finally {
+            output.join();
         }
         return query == null ? null : query.cursor();
+    }
+
+    private void printPage(Console console, CustomerPage page) {
+        if (page.customers().isEmpty()) {
+            return;
+        }
+        if (console.isJson()) {
+            byte[] array = StrictJson.encode(CustomerPageJson.of(page).customers());
+            console.getOutput().print(hasOutput ? "," : JSON_START);
+            // Without its brackets, the page continues the document's array.
+            console.getOutput().write(array, 1, array.length - 2);
+        } else {
+            String text = page.customers().stream().map(this::formatLine).collect(Collectors.joining("\n", "", "\n"));
+            console.getOutput().writeBytes(text.getBytes(StandardCharsets.UTF_8));
+        }
+        hasOutput = true;
     }
 
     private static CustomerPage readPage(DomicileClient client, CustomerQuery query) {
@@ -123,10 +141,11 @@ final class CustomerListing {
     }
 
     private static String quoteIfNeeded(String customerId) {
-        return customerId.chars().anyMatch(Character::isISOControl) ? encodeJson(customerId) : customerId;
-    }
-
-    private static String encodeJson(Object value) {
-        return new String(StrictJson.encode(value), StandardCharsets.UTF_8);
+        for (int index = 0; index < customerId.length(); index++) {
+            if (Character.isISOControl(customerId.charAt(index))) {
+                return new String(StrictJson.encode(customerId), StandardCharsets.UTF_8);
+            }
+        }
+        return customerId;
     }
 }
