@@ -51,6 +51,7 @@ class ShardFuzzTest {
     private static final int INCARNATION_INPUT_COUNT = 10_000;
 
     private static final int CUSTOMER_COUNT = 800;
+    private static final long SPARE_NANOS = 100_000;
 
     private final EventQueue events = new EventQueue();
     private final SimulatedClock clientClock = new SimulatedClock(events, new SplittableRandom(1), 0);
@@ -231,6 +232,10 @@ class ShardFuzzTest {
     private void execute(int nodeId, Consumer<Shard> event) {
         event.accept(shards.get(nodeId));
         shards.get(nodeId).flush();
+        if (shards.get(nodeId).hasBackgroundWork()) {
+            shards.get(nodeId).runBackgroundWork(SPARE_NANOS);
+            shards.get(nodeId).flush();
+        }
     }
 
     private static final class StrictDiskListener implements DiskListener {
