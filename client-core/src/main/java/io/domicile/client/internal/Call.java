@@ -29,6 +29,11 @@ public abstract class Call {
     /** The client and the shard each truncate their clock to milliseconds. */
     private static final long DEADLINE_ROUNDING_MILLIS = 2;
 
+    /** No round of attempts starts in this fraction of the timeout, or in this time if it is shorter. */
+    private static final int FINAL_ROUND_DIVISOR = 20;
+
+    private static final long MAX_FINAL_ROUND_MILLIS = 200;
+
     private static final int MAX_RECORDED_REDIRECTS = 16;
 
     /** The longest timeout. The result of an older call may have expired before another attempt arrives. */
@@ -331,6 +336,16 @@ public abstract class Call {
     /** Returns whether a shard may consider the deadline passed. The call itself expires only at a later tick. */
     final boolean isPastDeadline(long nowNanos) {
         return timeoutMillis > 0 && getAgeMillis(nowNanos) >= timeoutMillis - DEADLINE_ROUNDING_MILLIS;
+    }
+
+    /** Returns whether a further round of attempts could be in flight at the deadline, and make a definite failure unknown. */
+    final boolean isTooLateForRetry(long nowNanos) {
+        return canChangeState
+                && !hasUnknownOutcome
+                && !isDone
+                && timeoutMillis > 0
+                && timeoutMillis - getAgeMillis(nowNanos)
+                        < Math.min(timeoutMillis / FINAL_ROUND_DIVISOR, MAX_FINAL_ROUND_MILLIS);
     }
 
     final boolean canChangeState() {

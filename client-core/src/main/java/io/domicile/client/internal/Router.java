@@ -264,7 +264,12 @@ final class Router {
         routeBacklog(BACKLOG_CALLS_PER_TICK);
         overloadControl.tick(nowNanos);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
-            routeCall(backoffQueue.remove());
+            Call call = backoffQueue.remove();
+            if (call.isTooLateForRetry(nowNanos)) {
+                backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+            } else {
+                routeCall(call);
+            }
         }
         for (int remaining = blockedGroups.size(); remaining > 0; remaining--) {
             Group group = blockedGroups.remove();
