@@ -125,9 +125,19 @@ class DiscardedEntryRecoveryTest {
     }
 
     private static List<CompletableFuture<Response>> sendPuts(FaultScript script, int putCount) {
+        // The wait list may reorder the puts. One with an older id than a stored one must echo a clock reading.
+        Request oldPut = script.createPut("key", "refused").toBuilder()
+                .setRequestId(RequestId.newBuilder().setClientId(putCount + 1).setCreatedAtMillis(1))
+                .build();
+        Response refusal = script.await(script.askNode(script.getNode(EU, 0), oldPut));
+        assertThat(refusal.getFailure().getNeedsClockReading()).isTrue();
         return IntStream.range(0, putCount)
                 .mapToObj(index -> sendWrite(
-                        script, script.getNode(EU, 0), script.createPut("key/" + index, "value").toBuilder(), index))
+                        script,
+                        script.getNode(EU, 0),
+                        script.createPut("key/" + index, "value").toBuilder()
+                                .setClockReading(refusal.getClockReading()),
+                        index))
                 .toList();
     }
 
