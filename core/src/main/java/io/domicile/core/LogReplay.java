@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.StoreCommits;
@@ -21,6 +22,7 @@ final class LogReplay {
             Peers peers,
             Incarnations incarnations,
             SteadyClock steadyClock,
+            HybridClock hybridClock,
             StoreCommits storeCommits,
             ByteString encoded) {
         try {
@@ -31,6 +33,10 @@ final class LogReplay {
             }
             if (record.hasClocks()) {
                 steadyClock.restoreRanges(record.getClocks());
+                return;
+            }
+            if (record.hasHybridTime()) {
+                hybridClock.observeTime(record.getHybridTime());
                 return;
             }
             if (record.hasStoreCommit()) {

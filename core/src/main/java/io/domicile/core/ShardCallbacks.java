@@ -64,6 +64,16 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public void observeWallClock(Peer peer, long wallMillis) {
+        if (peer.getRegion() >= 0) {
+            shard.getComponents()
+                    .hybridClock
+                    .getMedianClock()
+                    .addPeerSample(peer.getNodeId(), peer.getRegion(), wallMillis);
+        }
+    }
+
+    @Override
     public void notifyGeneration(Digest digest, int generation) {
         ShardComponents components = shard.getComponents();
         components.purger.noteGeneration(digest, generation);

@@ -45,6 +45,7 @@ import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
@@ -54,6 +55,7 @@ import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -66,6 +68,7 @@ import java.util.random.RandomGenerator;
 final class ShardComponents {
     final LocalShard localShard;
     final LocalClock clock;
+    final HybridClock hybridClock;
     final Scheduler scheduler;
     final Counters counters;
     final LoopScheduler loopScheduler;
@@ -131,7 +134,9 @@ final class ShardComponents {
 
         session = new Session(settings, clock, random, log, durability);
         steadyClock = new SteadyClock(clock, random, durability);
-        customers = new Customers(store, steadyClock);
+        hybridClock =
+                new HybridClock(new MedianClock(clock, localShard.getNodeId(), localShard.getRegion()), durability);
+        customers = new Customers(store, steadyClock, hybridClock);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
@@ -216,7 +221,7 @@ final class ShardComponents {
         long[] recordCount = {0};
         log.replay(record -> {
             recordCount[0]++;
-            LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, storeCommits, record);
+            LogReplay.replay(lifecycle, session, peers, incarnations, steadyClock, hybridClock, storeCommits, record);
             observer.accept(record);
         });
         storeCommits.finishReplay(log.getLastPosition() - recordCount[0] + 1);
@@ -243,15 +248,19 @@ final class ShardComponents {
                 settings,
                 clock,
                 steadyClock,
+                hybridClock,
                 scheduler,
                 loopScheduler,
                 counters,
                 log,
                 store,
                 storeCommits,
-                incarnations,
                 partitions,
-                peers);
+                () -> {
+                    peers.persistDisks();
+                    incarnations.persist();
+                    steadyClock.persistRanges();
+                });
     }
 
     private CatchUp createCatchUp(Host host, RandomGenerator random) {

@@ -52,6 +52,9 @@ public final class Heartbeats {
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
         void observeIncarnations(Peer peer, RecoveryIdentity identity, HeartbeatReply reply);
 
+        /** A peer has sent a heartbeat when its wall clock showed {@code wallMillis}. */
+        void observeWallClock(Peer peer, long wallMillis);
+
         /** Returns why a node must never run on the disk that {@code reply} describes, or null if it may. */
         @Nullable
         RejectionReason findRejectionReason(int nodeId, HeartbeatReply reply);
@@ -238,6 +241,7 @@ public final class Heartbeats {
             heartbeat.getEndedLineageIdsList().forEach(session::recordEndedLineage);
         }
         from.recordHeartbeat(heartbeat);
+        listener.observeWallClock(from, heartbeat.getSentAtWallMillis());
         List<Long> otherDiskIds = listener.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId());
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
                 .setRound(heartbeat.getRound())

@@ -48,6 +48,7 @@ final class ListResponder {
         }
         ListReply.Builder reply = ListReply.newBuilder()
                 .setRequestId(request.getRequestId())
+                .setHybridTime(partition.getHybridClock().getHighestTime())
                 .setProcessedLogs(partition.getGroups().stream().allMatch(RaftGroup::hasCommittedInTerm));
         for (RaftGroup group : partition.getGroups()) {
             reply.addApplied(group.describeApplied());

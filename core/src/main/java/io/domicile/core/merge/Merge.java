@@ -182,9 +182,11 @@ final class Merge {
         task.cancelTask();
     }
 
-    /** Adopts the indexes that the peer had applied before its first page. The copies must be durable. */
+    /** Adopts the applied indexes and the hybrid time that the peer had before its first page. The copies must be durable. */
     void raiseBases() {
         if (firstPage != null) {
+            partition.getHybridClock().observeTime(firstPage.getHybridTime());
+            partition.getHybridClock().persistTime();
             for (int home = 0; home < partition.getGroups().size(); home++) {
                 partition
                         .getDetachedChanges()

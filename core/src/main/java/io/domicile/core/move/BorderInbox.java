@@ -11,6 +11,7 @@ import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
@@ -104,7 +105,9 @@ public final class BorderInbox {
             default -> message.getLocateReply().getHome();
         };
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
+        long commitTime = message.getChunk().getFinalState().getCommitTime();
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
+                && Long.compareUnsigned(commitTime, HybridClock.MAX_ADOPTED_TIME) <= 0
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED
                 && (!message.hasChunk() || isWithinLimits(message.getChunk().getData()))
                 && hasValidIncarnations(message)

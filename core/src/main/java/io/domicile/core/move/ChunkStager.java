@@ -148,6 +148,7 @@ final class ChunkStager {
         change.getHeaderBuilder()
                 .setGeneration(message.getAttempt())
                 .setVersion(finalState.getVersion())
+                .setCommitTime(Math.max(change.getHeader().getCommitTime(), finalState.getCommitTime() + 1))
                 .setWatermarkMillis(Math.max(stagedWatermarkMillis, finalState.getWatermarkMillis()))
                 .setRequestOffsetMillis(finalState.getRequestOffsetMillis())
                 .setLatestRequestMillis(chunk.hasFinalState() ? finalState.getLatestRequestMillis() : chunkCount);

@@ -241,7 +241,8 @@ final class Transfer {
                     .setVersion(header.getVersion())
                     .setWatermarkMillis(header.getWatermarkMillis())
                     .setLatestRequestMillis(header.getLatestRequestMillis())
-                    .setRequestOffsetMillis(header.getRequestOffsetMillis()));
+                    .setRequestOffsetMillis(header.getRequestOffsetMillis())
+                    .setCommitTime(header.getCommitTime()));
         }
         return chunk.build();
     }

@@ -1,10 +1,9 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.peer.Peers;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.StoreCommits;
@@ -74,15 +73,18 @@ public final class Checkpointer {
     private final ShardSettings settings;
     private final LocalClock clock;
     private final SteadyClock steadyClock;
+    private final HybridClock hybridClock;
     private final Scheduler scheduler;
     private final LoopScheduler loopScheduler;
     private final Counters counters;
     private final WriteAheadLog log;
     private final RecordStore store;
     private final StoreCommits storeCommits;
-    private final Incarnations incarnations;
     private final Partitions partitions;
-    private final Peers peers;
+
+    /** Logs the shard's own state again, so that a truncation at a mark keeps it. */
+    private final Runnable shardStateWriter;
+
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
     private final List<Runnable> truncationWaiters = new ArrayList<>();
 
@@ -114,26 +116,26 @@ public final class Checkpointer {
             ShardSettings settings,
             LocalClock clock,
             SteadyClock steadyClock,
+            HybridClock hybridClock,
             Scheduler scheduler,
             LoopScheduler loopScheduler,
             Counters counters,
             WriteAheadLog log,
             RecordStore store,
             StoreCommits storeCommits,
-            Incarnations incarnations,
             Partitions partitions,
-            Peers peers) {
+            Runnable shardStateWriter) {
         this.settings = settings;
         this.clock = clock;
         this.steadyClock = steadyClock;
+        this.hybridClock = hybridClock;
         this.scheduler = scheduler;
         this.loopScheduler = loopScheduler;
         this.counters = counters;
         this.log = log;
         this.store = store;
         this.storeCommits = storeCommits;
-        this.incarnations = incarnations;
-        this.peers = peers;
+        this.shardStateWriter = shardStateWriter;
         this.partitions = partitions;
         scheduler.enableDeferral(
                 loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
@@ -352,11 +354,10 @@ public final class Checkpointer {
 
     private void addMark() {
         long position = log.roll();
+        hybridClock.persistTime();
         partitions.getGroups().forEach(group -> group.getCompactor().beginCheckpoint());
         partitions.getAll().forEach(partition -> partition.getDetachedChanges().persistChanges());
-        peers.persistDisks();
-        incarnations.persist();
-        steadyClock.persistRanges();
+        shardStateWriter.run();
         long logBytes = Math.max(0, log.getSizeBytes() - markedLogBytes);
         markedLogBytes += logBytes;
         marks.add(new Mark(position, logBytes, store.prepareCheckpoint()));

@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
@@ -35,6 +36,7 @@ public final class Customers {
 
     private final RecordStore store;
     private final SteadyClock steadyClock;
+    private final HybridClock hybridClock;
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
 
     /** The number of keys of {@link #observers} by the low half of the digest. Each change searches this one array. */
@@ -48,9 +50,10 @@ public final class Customers {
 
     private record OpenImport(int generation, RecordStore.Import records, boolean isDelta) {}
 
-    public Customers(RecordStore store, SteadyClock steadyClock) {
+    public Customers(RecordStore store, SteadyClock steadyClock, HybridClock hybridClock) {
         this.store = store;
         this.steadyClock = steadyClock;
+        this.hybridClock = hybridClock;
     }
 
     public static boolean isResident(CustomerHeader header) {
@@ -86,6 +89,10 @@ public final class Customers {
 
     SteadyClock getSteadyClock() {
         return steadyClock;
+    }
+
+    HybridClock getHybridClock() {
+        return hybridClock;
     }
 
     /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */

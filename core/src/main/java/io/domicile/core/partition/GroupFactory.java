@@ -93,7 +93,7 @@ public final class GroupFactory {
                 groupIdentity,
                 raftSettings,
                 clock,
-                new GroupStorage(groupIdentity, durability, entryWriter),
+                new GroupStorage(groupIdentity, durability, entryWriter, partition.getHybridClock()),
                 new GroupTransport(replicas, home),
                 replicas,
                 /* stateMachine= */ groupHost,

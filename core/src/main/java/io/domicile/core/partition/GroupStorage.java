@@ -5,6 +5,7 @@ import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.LogReplayer;
 import io.domicile.core.raft.LogStorage;
 import io.domicile.core.runtime.Durability;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.HardState;
@@ -22,22 +23,27 @@ public final class GroupStorage implements LogStorage {
     private final GroupIdentity identity;
     private final Durability durability;
     private final EntryRecordWriter entryWriter;
+    private final HybridClock hybridClock;
     private int syncDelayMillis;
 
-    GroupStorage(GroupIdentity identity, Durability durability, EntryRecordWriter entryWriter) {
+    GroupStorage(
+            GroupIdentity identity, Durability durability, EntryRecordWriter entryWriter, HybridClock hybridClock) {
+        this.hybridClock = hybridClock;
         this.entryWriter = entryWriter;
         this.identity = identity;
         this.durability = durability;
     }
 
     /** Passes {@code record}, which this class wrote before a restart, to the {@code replayer} of its group. */
-    public static void replayRecord(LogRecord record, LogReplayer replayer) {
+    public static void replayRecord(LogRecord record, LogReplayer replayer, HybridClock hybridClock) {
         switch (record.getBodyCase()) {
             case HARD_STATE -> replayer.replayHardState(record.getHardState());
-            case ENTRY ->
-                replayer.replayEntry(
-                        record.getEntry().getIndex(),
-                        new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry())));
+            case ENTRY -> {
+                PartitionEntry entry =
+                        new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry()));
+                hybridClock.observeTime(entry.getCommitTime());
+                replayer.replayEntry(record.getEntry().getIndex(), entry);
+            }
             case BASE -> replayer.replayBase(record.getBase());
             default -> throw new IllegalStateException("unknown log record type " + record.getBodyCase());
         }
@@ -64,7 +70,9 @@ public final class GroupStorage implements LogStorage {
 
     @Override
     public void appendEntry(long index, LogEntry entry) {
-        entryWriter.appendEntry(identity, index, PartitionEntry.from(entry));
+        PartitionEntry appended = PartitionEntry.from(entry);
+        hybridClock.observeTime(appended.getCommitTime());
+        entryWriter.appendEntry(identity, index, appended);
         durability.allowDelay(syncDelayMillis);
     }
 

@@ -177,7 +177,8 @@ public final class OwnedCustomer {
                     .setVersion(computeBaseVersion(nextHeader.getVersion()))
                     .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
                     .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
-                    .setClockReading(clockReading);
+                    .setClockReading(clockReading)
+                    .setCommitTime(customers.getHybridClock().computeNextTime(nextHeader.getCommitTime()));
         }
         return nextHeader;
     }

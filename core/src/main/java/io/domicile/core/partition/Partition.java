@@ -5,6 +5,7 @@ import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -32,6 +33,7 @@ public final class Partition {
     private final List<RaftGroup> groups = new ArrayList<>();
     private final PartitionApplier applier;
     private final PartitionLogs logs;
+    private final DueWork dueWork = new DueWork();
     private final EntryFilter entryFilter;
     private final GapCopies gapCopies;
     private final HolderCheck holderCheck;
@@ -75,6 +77,7 @@ public final class Partition {
         gapCopies = new GapCopies(clock, groups, applier.getHeldChanges());
         holderCheck = new HolderCheck(groups, replicas);
         applier.addSubscriber(new ShardSubscriber(groups, listener));
+        applier.addSubscriber(dueWork);
     }
 
     public int getIndex() {
@@ -149,6 +152,22 @@ public final class Partition {
 
     public PartitionApplier getApplier() {
         return applier;
+    }
+
+    public HybridClock getHybridClock() {
+        return customers.getHybridClock();
+    }
+
+    public DueWork getDueWork() {
+        return dueWork;
+    }
+
+    /** Sets the commit time of a change that a leader is about to propose without an {@link OwnedCustomer}. */
+    public Change stampChange(Change change) {
+        CustomerHeader previous = customers.getHeader(new Digest(change.getDigestHigh(), change.getDigestLow()));
+        Change.Builder stamped = change.toBuilder();
+        stamped.getHeaderBuilder().setCommitTime(getHybridClock().computeNextTime(previous.getCommitTime()));
+        return stamped.build();
     }
 
     public DetachedChanges getDetachedChanges() {

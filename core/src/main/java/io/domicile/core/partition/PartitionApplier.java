@@ -170,6 +170,10 @@ public final class PartitionApplier {
         }
         counters.count(Counter.ENTRIES_APPLIED);
         appliedCount++;
+        if (header.getCommitTime() <= previous.getCommitTime() && previous.getCommitTime() != 0 && !change.isClear()) {
+            // A GapRepair is later than the held changes that it releases. Every replica has the same predecessor.
+            header.setCommitTime(previous.getCommitTime() + 1);
+        }
         // Versions before 0.3.0 had no sequence offsets, so their discarded entries can have the numbers of a lost
         // release.
         boolean followsLostRelease = home != previous.getPlacement().getHome() && !change.isClear();

@@ -96,6 +96,11 @@ public final class PartitionEntry implements LogEntry {
         return change;
     }
 
+    /** Returns 0 for an entry without a change. */
+    long getCommitTime() {
+        return hasChange ? change.getHeader().getCommitTime() : 0;
+    }
+
     @Override
     public long getTerm() {
         return term;

@@ -126,7 +126,7 @@ public final class ReplicaLifecycle {
             }
             default ->
                 GroupStorage.replayRecord(
-                        record, partition.getGroup(record.getHome()).getReplayer());
+                        record, partition.getGroup(record.getHome()).getReplayer(), partition.getHybridClock());
         }
     }
 
@@ -338,6 +338,8 @@ public final class ReplicaLifecycle {
 
     private Partition open(int index, int replicaId) {
         Partition partition = partitionFactory.apply(new ReplicaSet(localShard, peers, incarnations, index, replicaId));
+        Topology topology = localShard.getTopology();
+        partition.getDueWork().loadWork(customers, topology.getFirstDigest(index), topology.getLastDigest(index));
         partitions.add(partition);
         return partition;
     }

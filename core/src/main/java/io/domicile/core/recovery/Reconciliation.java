@@ -672,7 +672,7 @@ final class Reconciliation {
     }
 
     private void proposeChange(Change change) {
-        leader.propose(PartitionEntry.encodeChange(leader.getTerm(), change));
+        leader.propose(PartitionEntry.encodeChange(leader.getTerm(), partition.stampChange(change)));
     }
 
     /** Until every other recovery has passed {@code last}, this group grants claims, and no operator can erase a loss. */

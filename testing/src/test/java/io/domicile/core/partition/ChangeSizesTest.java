@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Clock;
@@ -37,7 +38,8 @@ class ChangeSizesTest {
             new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20, 32_768));
     private final Customers customers = new Customers(
             store,
-            new SteadyClock(new LocalClock(Clock.SYSTEM, new SplittableRandom(1)), new SplittableRandom(1), null));
+            new SteadyClock(new LocalClock(Clock.SYSTEM, new SplittableRandom(1)), new SplittableRandom(1), null),
+            new HybridClock(null, null));
 
     @Test
     void createsTheCustomerWithoutItsSummary() {

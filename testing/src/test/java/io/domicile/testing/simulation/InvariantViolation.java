@@ -9,6 +9,7 @@ final class InvariantViolation extends AssertionError {
         ONE_HOME,
         ONE_LEADER,
         REPLICAS_AGREE,
+        COMMIT_TIME,
         DURABILITY,
         RESIDENCY,
         NO_CONTENTS_IN_LOGS,

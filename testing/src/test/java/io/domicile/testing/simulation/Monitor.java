@@ -37,6 +37,7 @@ final class Monitor {
     final Set<Digest> digestsWithoutCustomer = new HashSet<>();
 
     final ResidencyChecker residency;
+    final CommitTimeChecker commitTimes = new CommitTimeChecker();
     final LeaderChecker leaders = new LeaderChecker();
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
     final GapChecker gaps = new GapChecker();

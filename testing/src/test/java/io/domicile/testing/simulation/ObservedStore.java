@@ -38,6 +38,12 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
                 header,
                 clear,
                 change.getSequenceOffset() + (allowsGaps.getAsBoolean() ? change.getLostChangeCount() : 0));
+        Environment.require(
+                allowsGaps.getAsBoolean()
+                        || header.getCommitTime()
+                                == change.toMessage().getHeader().getCommitTime(),
+                Invariant.COMMIT_TIME,
+                () -> "a replica raises the commit time of " + digest + " without a disaster");
         observer.accept(digest, header);
         delegate.apply(change);
     }
@@ -340,5 +346,12 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
                 Invariant.ONE_HOME,
                 () -> "a replica applies sequence " + header.getSequence() + " of " + digest + ", expected "
                         + (nextSequence + skippedCount));
+        Environment.require(
+                previous == null
+                        || header.getSequence() == previous.getSequence()
+                        || header.getCommitTime() > previous.getCommitTime(),
+                Invariant.COMMIT_TIME,
+                () -> "a replica applies commit time " + header.getCommitTime() + " of " + digest + " after "
+                        + previous.getCommitTime());
     }
 }

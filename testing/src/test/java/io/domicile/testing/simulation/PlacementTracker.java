@@ -51,6 +51,10 @@ final class PlacementTracker {
     private int participantMask;
 
     private long latestVersion;
+
+    /** The commit time of the last header that accepted writes, in any jurisdiction. */
+    private long latestResidentTime;
+
     private boolean hasLostHistory;
     private int lastUntrackedAttempt;
     private boolean livedAbroad;
@@ -179,6 +183,7 @@ final class PlacementTracker {
     /** Applies every check again, to a customer who is resident and has no unfinished move after the recoveries. */
     void resumeTracking() {
         hasLostHistory = false;
+        latestResidentTime = latestHeaders[owner].getCommitTime();
         allowedMask = TrackedMove.getJurisdictionMask(owner);
         lastUntrackedAttempt = latestHeaders[owner].getPlacement().getAttempt();
     }
@@ -312,6 +317,13 @@ final class PlacementTracker {
             }
         }
         Residence residence = header.getPlacement().getResidence();
+        if (residence == Residence.RESIDENCE_RESIDENT && jurisdiction == owner) {
+            require(
+                    header.getCommitTime() > latestResidentTime,
+                    Invariant.COMMIT_TIME,
+                    () -> machine + " applies " + describeHeader(header) + " after commit time " + latestResidentTime);
+            latestResidentTime = header.getCommitTime();
+        }
         if (residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN) {
             require(
                     jurisdiction == owner && header.getVersion() >= latestVersion,

@@ -54,6 +54,14 @@ enum PlantedBug {
             Invariant.ONE_HOME,
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
+    COMMIT_TIME_WITHOUT_COUNTER(
+            "core.runtime.HybridClock", "Math.max(highestTime, previousTime)", "previousTime", Invariant.COMMIT_TIME),
+    MERGED_TIME_NOT_LOGGED("core.merge.Merge", "partition.getHybridClock().persistTime();", "", Invariant.COMMIT_TIME),
+    COMMIT_TIME_FROM_LOCAL_CLOCK(
+            "core.time.MedianClock",
+            "clock.getRecentMillis() + medianOffsetMillis",
+            "clock.getWallMillis()",
+            Invariant.COMMIT_TIME),
     COPY_MISSES_CONCURRENT_WRITE(
             "core.partition.Customers",
             "observer.observe(change)",

@@ -15,6 +15,8 @@ final class SimulatedClock implements Clock {
     private long monotonicOffsetNanos;
     private long wallOffsetMillis;
     private long skippedMillis;
+    private long stepSumMillis;
+    private long maxStepSumMillis;
 
     SimulatedClock(EventQueue events, RandomGenerator random, double maxDrift) {
         this.events = events;
@@ -36,6 +38,16 @@ final class SimulatedClock implements Clock {
 
     void stepWallClock(long millis) {
         wallOffsetMillis += millis;
+        stepSumMillis += millis;
+        maxStepSumMillis = Math.max(maxStepSumMillis, stepSumMillis);
+    }
+
+    long getUnsteppedWallMillis() {
+        return getWallMillis() - stepSumMillis;
+    }
+
+    long getMaxStepSumMillis() {
+        return maxStepSumMillis;
     }
 
     /** Lets {@code millis} pass at once. The caller does so on every machine. */

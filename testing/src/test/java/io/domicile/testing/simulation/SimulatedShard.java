@@ -60,6 +60,7 @@ final class SimulatedShard implements Network {
     private final Machine machine;
     private final SplittableRandom random;
     private final SendQueues sendQueues;
+    private final Consumer<LogRecord> commitTimeObserver;
     final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
     private final Set<Integer> knownNodeIds = new HashSet<>();
@@ -81,6 +82,7 @@ final class SimulatedShard implements Network {
         sendQueues = new SendQueues(cluster, machine);
         addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
+        commitTimeObserver = monitor.commitTimes.createLogObserver(machine);
         Scheduler scheduler = new Scheduler(new DeviceSchedule(machine.clock::getMonotonicNanos));
         log = new ObservedLog(
                 sharedLog.openStream(index, this::execute, scheduler),
@@ -324,6 +326,7 @@ final class SimulatedShard implements Network {
 
     private void observeLogRecord(ByteString encoded, long position) {
         LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
+        commitTimeObserver.accept(record);
         if (record.hasEntry() || record.getBase().getIndex() > 0) {
             firstEntryPosition = Math.min(firstEntryPosition, position);
             LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));

@@ -56,6 +56,7 @@ class VersionOffsetTest {
                 if (header != null) {
                     CustomerHeader nextHeader = header.toBuilder()
                             .setSequence(header.getSequence() + 1)
+                            .setCommitTime(header.getCommitTime() + 1)
                             .setVersion(version)
                             .build();
                     shard.execute(() -> shard.store.apply(script.customer.digest(), nextHeader, false, List.of()));

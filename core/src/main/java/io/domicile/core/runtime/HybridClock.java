@@ -1,0 +1,49 @@
+package io.domicile.core.runtime;
+
+import io.domicile.core.time.MedianClock;
+import io.domicile.protocol.wire.LogRecord;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The source of a shard's commit times, in microseconds: a counter that follows the {@link MedianClock} and never decreases.
+ *
+ * <p>The counter is at least every time in the shard's logs, so times increase within each log whatever the wall clocks do.
+ * It observes each entry that is appended or replayed. A checkpoint and a merge replace entries by a base, and log the
+ * counter before that base.
+ */
+public final class HybridClock {
+    /** A higher time from abroad is malformed, and could make the counter overflow. */
+    public static final long MAX_ADOPTED_TIME = Long.MAX_VALUE / 2;
+
+    private final MedianClock medianClock;
+    private final Durability durability;
+    private long highestTime;
+
+    public HybridClock(MedianClock medianClock, Durability durability) {
+        this.medianClock = medianClock;
+        this.durability = durability;
+    }
+
+    /** Deadlines use it, because the counter stays ahead after the clocks of two regions have been fast. */
+    public MedianClock getMedianClock() {
+        return medianClock;
+    }
+
+    public long getHighestTime() {
+        return highestTime;
+    }
+
+    /** Returns a time above {@code previousTime} for the next entry that the shard logs. Only that raises the counter. */
+    public long computeNextTime(long previousTime) {
+        return Math.max(
+                Math.max(highestTime, previousTime) + 1, TimeUnit.MILLISECONDS.toMicros(medianClock.getWallMillis()));
+    }
+
+    public void observeTime(long time) {
+        highestTime = Math.max(highestTime, time);
+    }
+
+    public void persistTime() {
+        durability.append(LogRecord.newBuilder().setHybridTime(highestTime).build());
+    }
+}

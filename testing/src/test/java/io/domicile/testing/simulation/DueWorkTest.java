@@ -1,0 +1,153 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.ShardInternals;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.DueWork;
+import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.PartitionEntry;
+import io.domicile.core.raft.Leader;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Intent;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Work;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica keeps and indexes the work in a customer's header. */
+class DueWorkTest {
+    private static final Work WORK = createWork(500);
+
+    @Test
+    void listsDueCustomersInTheOrderOfTheirTimes() {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            Digest customer = script.customer.digest();
+            Digest neighbor = script.neighbors.getFirst().digest();
+            DueWork index = getPartition(script, script.getNode(EU, 2)).getDueWork();
+            commitWork(script, customer, createWork(300));
+            commitWork(script, neighbor, createWork(200));
+
+            assertThat(index.listDueCustomers(0, 199, 10)).isEmpty();
+            assertThat(index.listDueCustomers(0, 300, 10)).containsExactly(neighbor, customer);
+            assertThat(index.listDueCustomers(0, 300, 1)).containsExactly(neighbor);
+            assertThat(index.getOldestPrepareTime(0)).isEqualTo(100);
+
+            commitWork(script, neighbor, createWork(400));
+            assertThat(index.listDueCustomers(0, 400, 10)).containsExactly(customer, neighbor);
+            assertThat(index.getOldestPrepareTime(0)).isEqualTo(150);
+
+            commitWork(script, customer, Work.newBuilder().setFenceBallot(1).build());
+            commitWork(script, neighbor, null);
+            assertThat(index.listDueCustomers(0, Long.MAX_VALUE, 10)).isEmpty();
+            assertThat(index.getOldestPrepareTime(0)).isEqualTo(Long.MAX_VALUE);
+        });
+    }
+
+    @Test
+    void keepsWorkThroughWritesARehomeAndATakeover() {
+        FaultScript.run(script -> {
+            commitWork(script, script.customer.digest(), WORK);
+            script.write(EU, "key", "new");
+            assertIndexedWork(script, 0);
+
+            script.call(EU, script.createRehome(1));
+            assertIndexedWork(script, 1);
+
+            script.getNode(EU, 1).holdDown(true);
+            script.write(EU, "key", "newer");
+            assertIndexedWork(script, 1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsWorkThroughARestartAndARebuild(boolean hasCheckpoints) {
+        FaultScript.run(hasCheckpoints ? FaultScript.createCheckpointingSettings() : ShardSettings.DEFAULT, script -> {
+            commitWork(script, script.customer.digest(), WORK);
+            script.runForMillis(3_000);
+            script.cluster.listNodes(EU).forEach(node -> node.crash(true));
+            script.waitUntilSettled();
+            assertIndexedWork(script, 0);
+
+            SimulatedNode node = script.getNode(EU, 0);
+            node.holdDown(true);
+            node.replaceDevice(true);
+            node.release();
+            script.waitUntilSettled();
+            assertThat(script.getCounter(node, hasCheckpoints ? "customers_copied" : "entries_applied"))
+                    .isPositive();
+            assertIndexedWork(script, 0);
+        });
+    }
+
+    @Test
+    void keepsWorkInTheTombstoneAndSendsNoneAbroad() {
+        FaultScript.run(script -> {
+            commitWork(script, script.customer.digest(), WORK);
+            PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            assertIndexedWork(script, 0);
+            assertThat(tracker.getLatestHeader(US).hasWork()).isFalse();
+
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            assertIndexedWork(script, tracker.getLatestHeader(EU).getPlacement().getHome());
+        });
+    }
+
+    private static Work createWork(long dueTime) {
+        return Work.newBuilder()
+                .setDueTime(dueTime)
+                .setFenceBallot(7)
+                .setOpenDecisionCount(2)
+                .setIntent(Intent.newBuilder().setPrepareTime(dueTime / 2))
+                .build();
+    }
+
+    /** Proposes a change at the idle leader in {@code eu-1}. A null {@code work} removes the customer's work. */
+    private static void commitWork(FaultScript script, Digest digest, Work work) {
+        SimulatedShard shard = script.getNode(EU, 0).findShard(0);
+        shard.execute(() -> {
+            Partition partition = getPartition(script, shard.node);
+            CustomerHeader.Builder header = shard.store.getHeader(digest).toBuilder();
+            header.setSequence(header.getSequence() + 1).clearPlacement().clearWork();
+            Change change = Change.newBuilder()
+                    .setDigestHigh(digest.high())
+                    .setDigestLow(digest.low())
+                    .setHeader(work == null ? header : header.setWork(work))
+                    .build();
+            Leader leader = partition.getGroup(0).getLeader();
+            leader.propose(PartitionEntry.encodeChange(leader.getTerm(), partition.stampChange(change)));
+        });
+        script.runForMillis(300);
+    }
+
+    private static void assertIndexedWork(FaultScript script, int expectedHome) {
+        script.runForMillis(300);
+        Digest digest = script.customer.digest();
+        for (SimulatedNode node : script.cluster.listNodes(EU).stream()
+                .filter(SimulatedNode::isRunning)
+                .toList()) {
+            assertThat(node.findShard(0).store.getHeader(digest).getWork()).isEqualTo(WORK);
+            DueWork index = getPartition(script, node).getDueWork();
+            for (int home = 0; home < Topology.REGION_COUNT; home++) {
+                assertThat(index.listDueCustomers(home, Long.MAX_VALUE, 10))
+                        .isEqualTo(home == expectedHome ? List.of(digest) : List.of());
+                assertThat(index.getOldestPrepareTime(home))
+                        .isEqualTo(home == expectedHome ? WORK.getIntent().getPrepareTime() : Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private static Partition getPartition(FaultScript script, SimulatedNode node) {
+        return ShardInternals.findPartition(node.findShard(0).shard, script.customer.digest());
+    }
+}
