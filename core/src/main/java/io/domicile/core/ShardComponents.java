@@ -33,6 +33,7 @@ import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
 import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.recovery.RecoveryContext;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.CommandExecutor;
 import io.domicile.core.request.ExportSessions;
@@ -300,7 +301,7 @@ final class ShardComponents {
     }
 
     private RecoveryCoordinator createRecoveryCoordinator(RandomGenerator random) {
-        return new RecoveryCoordinator(
+        RecoveryContext context = new RecoveryContext(
                 localShard,
                 settings,
                 clock,
@@ -308,14 +309,11 @@ final class ShardComponents {
                 counters,
                 health,
                 incarnations,
-                session,
                 partitions,
-                lifecycle,
                 customers,
                 catchUp,
-                border,
-                witnesses,
-                placementFeed::revokeLeases);
+                border);
+        return new RecoveryCoordinator(context, session, lifecycle, witnesses, placementFeed::revokeLeases);
     }
 
     private RequestHandler createRequestHandler(Router router, RandomGenerator random) {

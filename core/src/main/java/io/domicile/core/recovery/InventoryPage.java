@@ -1,8 +1,6 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.move.Border;
-import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -19,15 +17,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Collects, from the three leaders of a partition in every other jurisdiction, the customers of one digest range. */
 final class InventoryPage {
     private static final long RESEND_MILLIS = 500;
 
-    private final LocalShard localShard;
-    private final LocalClock clock;
+    private final RecoveryContext context;
     private final Border border;
     private final Digest first;
     private final InventoryQuery query;
@@ -55,21 +51,14 @@ final class InventoryPage {
     private Digest last;
     private long resendMillis;
 
-    InventoryPage(
-            LocalShard localShard,
-            LocalClock clock,
-            RandomGenerator random,
-            Border border,
-            Digest first,
-            Digest last,
-            List<Digest> movedDigests) {
-        this.localShard = localShard;
-        this.clock = clock;
-        this.border = border;
+    InventoryPage(RecoveryContext context, Digest first, Digest last, List<Digest> movedDigests) {
+        this.context = context;
+        border = context.border();
         this.first = first;
         this.last = last;
         this.movedDigests = Set.copyOf(movedDigests);
-        InventoryQuery.Builder builder = InventoryQuery.newBuilder().setQueryId(random.nextLong());
+        InventoryQuery.Builder builder =
+                InventoryQuery.newBuilder().setQueryId(context.random().nextLong());
         movedDigests.forEach(digest -> builder.addMovedDigests(digest.high()).addMovedDigests(digest.low()));
         query = builder.build();
         if (!first.isCatalog()) {
@@ -172,10 +161,10 @@ final class InventoryPage {
 
     /** Asks a replica in each region, since each answers only for the groups that it leads. */
     void sendDueQueries() {
-        if (clock.getNowMillis() < resendMillis) {
+        if (context.clock().getNowMillis() < resendMillis) {
             return;
         }
-        resendMillis = clock.getNowMillis() + RESEND_MILLIS;
+        resendMillis = context.clock().getNowMillis() + RESEND_MILLIS;
         for (String jurisdiction : answeredHomes.keySet()) {
             border.sendToReplicas(
                     jurisdiction, first, BorderMessage.newBuilder().setInventoryQuery(query));
@@ -245,7 +234,7 @@ final class InventoryPage {
     /** A reply can name a node of a third jurisdiction that is newer than this shard's map of it. */
     private boolean isResolvable(InventoryReply reply) {
         return reply.getCustomersList().stream()
-                .allMatch(summary -> localShard
+                .allMatch(summary -> context.localShard()
                         .getTopology()
                         .findLocation(summary.getLocationNodeId())
                         .isPresent());

@@ -6,12 +6,10 @@ import io.domicile.core.move.IdReservations;
 import io.domicile.core.move.LostHolders;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -60,10 +58,8 @@ final class InventoryResponder {
             @Nullable Digest cursor,
             long arrivalMillis) {}
 
+    private final RecoveryContext context;
     private final LocalShard localShard;
-    private final ShardSettings settings;
-    private final LocalClock clock;
-    private final Partitions partitions;
     private final Customers customers;
     private final Border border;
     private final LostHolders lostHolders;
@@ -78,22 +74,14 @@ final class InventoryResponder {
      * cursorFinder} returns the first digest that a group has yet to reconcile, or null.
      */
     InventoryResponder(
-            LocalShard localShard,
-            ShardSettings settings,
-            LocalClock clock,
-            Partitions partitions,
-            Customers customers,
-            Border border,
-            LostHolders lostHolders,
+            RecoveryContext context,
             Predicate<RaftGroup> hasAllCustomers,
             BiFunction<Partition, RaftGroup, @Nullable Digest> cursorFinder) {
-        this.localShard = localShard;
-        this.settings = settings;
-        this.clock = clock;
-        this.partitions = partitions;
-        this.customers = customers;
-        this.border = border;
-        this.lostHolders = lostHolders;
+        this.context = context;
+        localShard = context.localShard();
+        customers = context.customers();
+        border = context.border();
+        lostHolders = new LostHolders(localShard, context.incarnations());
         this.hasAllCustomers = hasAllCustomers;
         this.cursorFinder = cursorFinder;
     }
@@ -104,7 +92,7 @@ final class InventoryResponder {
     }
 
     void receiveQuery(BorderMessage message) {
-        Partition partition = partitions.find(Border.getDigest(message));
+        Partition partition = context.partitions().find(Border.getDigest(message));
         for (RaftGroup group : partition == null ? List.<RaftGroup>of() : partition.getGroups()) {
             Leader leader = group.getLeader();
             QueryKey key = new QueryKey(message.getInventoryQuery().getQueryId(), group);
@@ -115,7 +103,14 @@ final class InventoryResponder {
                 Digest cursor = cursorFinder.apply(partition, group);
                 queries.put(
                         key,
-                        new PendingQuery(message, partition, group, leader, lastIndex, cursor, clock.getNowMillis()));
+                        new PendingQuery(
+                                message,
+                                partition,
+                                group,
+                                leader,
+                                lastIndex,
+                                cursor,
+                                context.clock().getNowMillis()));
             }
         }
     }
@@ -126,7 +121,7 @@ final class InventoryResponder {
             Map.Entry<QueryKey, PendingQuery> next = queries.pollFirstEntry();
             PendingQuery query = next.getValue();
             if (!query.leader().equals(query.group().getLeader())
-                    || clock.getNowMillis() > query.arrivalMillis() + QUERY_TIMEOUT_MILLIS) {
+                    || context.clock().getNowMillis() > query.arrivalMillis() + QUERY_TIMEOUT_MILLIS) {
                 continue;
             }
             if (query.leader().isConfirmedAfter(query.arrivalMillis())
@@ -152,10 +147,11 @@ final class InventoryResponder {
             reply.setCursorDigestHigh(cursor.high()).setCursorDigestLow(cursor.low());
         }
         Digest last = localShard.getTopology().getLastDigest(query.partition().getIndex());
-        List<RecordStore.IndexEntry> page =
-                customers.getStore().listCustomers(Border.getDigest(query.message()), last, getPageSize(settings));
-        last = page.size() == getPageSize(settings) ? page.getLast().digest() : last;
-        long remainingBytes = settings.chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
+        List<RecordStore.IndexEntry> page = customers
+                .getStore()
+                .listCustomers(Border.getDigest(query.message()), last, getPageSize(context.settings()));
+        last = page.size() == getPageSize(context.settings()) ? page.getLast().digest() : last;
+        long remainingBytes = context.settings().chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
         Set<Digest> movedDigests =
                 decodeDigests(query.message().getInventoryQuery().getMovedDigestsList());
         for (RecordStore.IndexEntry entry : page) {

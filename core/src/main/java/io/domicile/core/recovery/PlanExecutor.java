@@ -8,7 +8,6 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.MapRanges;
@@ -31,22 +30,17 @@ import org.slf4j.LoggerFactory;
 final class PlanExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(PlanExecutor.class);
 
+    private final RecoveryContext context;
     private final LocalShard localShard;
-    private final Counters counters;
     private final Incarnations incarnations;
     private final Partitions partitions;
     private final ReplicaLifecycle lifecycle;
 
-    PlanExecutor(
-            LocalShard localShard,
-            Counters counters,
-            Incarnations incarnations,
-            Partitions partitions,
-            ReplicaLifecycle lifecycle) {
-        this.localShard = localShard;
-        this.counters = counters;
-        this.incarnations = incarnations;
-        this.partitions = partitions;
+    PlanExecutor(RecoveryContext context, ReplicaLifecycle lifecycle) {
+        this.context = context;
+        localShard = context.localShard();
+        incarnations = context.incarnations();
+        partitions = context.partitions();
         this.lifecycle = lifecycle;
     }
 
@@ -74,7 +68,7 @@ final class PlanExecutor {
                     "{}: restarts partition {} on an operator's order; changes that all its replicas lack are lost",
                     localShard,
                     plan.getPartition());
-            counters.count(Counter.REBUILDS_FORCED);
+            context.counters().count(Counter.REBUILDS_FORCED);
             partition.getGroups().forEach(RaftGroup::distrust);
             partition.getGroups().forEach(DeferredCutovers::prepareParticipant);
             plan.getParticipantsList().stream()

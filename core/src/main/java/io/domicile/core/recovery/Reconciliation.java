@@ -1,8 +1,6 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.host.ShardSettings;
-import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.IdReservations;
 import io.domicile.core.move.OwnershipClaims;
@@ -17,11 +15,7 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.request.CreationResults;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.runtime.ShardHealth;
-import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BorderMessage;
@@ -45,7 +39,6 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,27 +55,15 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class Reconciliation {
-    /** Starts the reconciliation of one leadership. */
-    interface ReconciliationFactory {
-        Reconciliation createReconciliation(Partition partition, RaftGroup group, Leader leader);
-    }
-
     private static final String UNKNOWN_JURISDICTION = "";
     private static final long REPAIR_TIMEOUT_MILLIS = 10_000;
 
     /** A query names at most this fraction of a page, which is about as many customers as fit in a reply. */
     private static final int CUSTOMERS_PER_MOVED_DIGEST = 8;
 
+    private final RecoveryContext context;
     private final LocalShard localShard;
-    private final ShardSettings settings;
-    private final LocalClock clock;
-    private final RandomGenerator random;
-    private final Counters counters;
-    private final ShardHealth health;
-    private final Incarnations incarnations;
     private final Customers customers;
-    private final CatchUp catchUp;
-    private final Border border;
     private final Map<Digest, Integer> finishedAttempts;
     private final MarkedCustomers markedCustomers;
     private final Partition partition;
@@ -122,31 +103,15 @@ final class Reconciliation {
     private final Set<String> awaitedIssuers = new TreeSet<>();
 
     Reconciliation(
-            LocalShard localShard,
-            ShardSettings settings,
-            LocalClock clock,
-            RandomGenerator random,
-            Counters counters,
-            ShardHealth health,
-            Incarnations incarnations,
-            Customers customers,
-            CatchUp catchUp,
-            Border border,
+            RecoveryContext context,
             Map<Digest, Integer> finishedAttempts,
             MarkedCustomers markedCustomers,
             Partition partition,
             RaftGroup group,
             Leader leader) {
-        this.localShard = localShard;
-        this.settings = settings;
-        this.clock = clock;
-        this.random = random;
-        this.counters = counters;
-        this.health = health;
-        this.incarnations = incarnations;
-        this.customers = customers;
-        this.catchUp = catchUp;
-        this.border = border;
+        this.context = context;
+        localShard = context.localShard();
+        customers = context.customers();
         this.finishedAttempts = finishedAttempts;
         this.markedCustomers = markedCustomers;
         this.partition = partition;
@@ -241,7 +206,9 @@ final class Reconciliation {
             awaitClaims(lastClaimableLoss);
         } else if (cursor == null) {
             finish();
-        } else if (erasures != null && health.hasCapacity() && !health.isBacklogged()) {
+        } else if (erasures != null
+                && context.health().hasCapacity()
+                && !context.health().isBacklogged()) {
             advancePage(cursor, erasures);
         }
     }
@@ -258,13 +225,14 @@ final class Reconciliation {
         for (RemoteReplica voter : participants) {
             if (!mergedVoters.contains(voter)) {
                 if (voter.isReachable()) {
-                    catchUp.requestMerge(partition, voter, hasProcessedLogs -> recordMerge(voter, hasProcessedLogs));
+                    context.catchUp()
+                            .requestMerge(partition, voter, hasProcessedLogs -> recordMerge(voter, hasProcessedLogs));
                 }
                 return;
             }
         }
         partition.listGapRepairs(group).forEach(repair -> {
-            counters.count(Counter.GAPS_REPAIRED);
+            context.counters().count(Counter.GAPS_REPAIRED);
             proposeChange(repair);
         });
         // A repair in another group's log can release a customer to this group.
@@ -280,7 +248,7 @@ final class Reconciliation {
 
     private void advancePage(Digest first, ProvenErasures erasures) {
         // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
-        if (page == null || !pageIncarnations.equals(incarnations.getForeign())) {
+        if (page == null || !pageIncarnations.equals(context.incarnations().getForeign())) {
             page = startPage(first, erasures);
         }
         page.sendDueQueries();
@@ -419,8 +387,8 @@ final class Reconciliation {
         awaitedIssuers.addAll(possibleIssuers);
         possibleIssuers.stream()
                 .filter(name -> complete.hasReconciledGroup(name, digest))
-                .forEach(name -> border.sendToReplicas(
-                        name, digest, BorderMessage.newBuilder().setIdReservation(reservation)));
+                .forEach(name -> context.border()
+                        .sendToReplicas(name, digest, BorderMessage.newBuilder().setIdReservation(reservation)));
         return true;
     }
 
@@ -483,24 +451,25 @@ final class Reconciliation {
             return losses.stream().anyMatch(loss -> !lastCopy.hasArrivalAfterLoss(jurisdiction, loss))
                     || complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
         }
-        border.sendToReplicas(
-                lostHome.jurisdiction(),
-                digest,
-                BorderMessage.newBuilder()
-                        .setAttempt(lostHome.location().attempt())
-                        .setOwnershipClaim(OwnershipClaim.getDefaultInstance()));
+        context.border()
+                .sendToReplicas(
+                        lostHome.jurisdiction(),
+                        digest,
+                        BorderMessage.newBuilder()
+                                .setAttempt(lostHome.location().attempt())
+                                .setOwnershipClaim(OwnershipClaim.getDefaultInstance()));
         return true;
     }
 
     private InventoryPage startPage(Digest first, ProvenErasures erasures) {
-        int pageSize = InventoryResponder.getPageSize(settings);
+        int pageSize = InventoryResponder.getPageSize(context.settings());
         Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
         // Each given erasure can need a change too, and a page is proposed in one step.
         for (NavigableSet<Digest> given : List.of(erasures.local(), erasures.foreign())) {
             last = findPageEnd(given.tailSet(first), pageSize, last);
         }
         List<RecordStore.IndexEntry> listed = customers.getStore().listCustomers(first, last, pageSize);
-        pageIncarnations = Map.copyOf(incarnations.getForeign());
+        pageIncarnations = Map.copyOf(context.incarnations().getForeign());
         listedSequences.clear();
         listed.forEach(entry -> listedSequences.put(entry.digest(), entry.sequence()));
         last = listed.size() == pageSize ? listed.getLast().digest() : last;
@@ -518,7 +487,7 @@ final class Reconciliation {
                 .limit(maxMovedCount)
                 .toList();
         last = movedDigests.size() == maxMovedCount ? movedDigests.getLast() : last;
-        return new InventoryPage(localShard, clock, random, border, first, last, movedDigests);
+        return new InventoryPage(context, first, last, movedDigests);
     }
 
     private static boolean needsQuery(CustomerHeader header) {
@@ -576,8 +545,8 @@ final class Reconciliation {
                 localShard.getJurisdiction().name(),
                 header,
                 records,
-                incarnations.getCurrent(),
-                clock.getWallMillis(),
+                context.incarnations().getCurrent(),
+                context.clock().getWallMillis(),
                 change);
         resolver.setReconcilingJurisdictions(complete.getReconcilingJurisdictions());
         resolver.setRecoveredJurisdictions(streamRecoveredJurisdictions()
@@ -649,11 +618,11 @@ final class Reconciliation {
         }
         proposeChange(change.build());
         switch (outcome) {
-            case DEPARTED -> counters.count(Counter.DEPARTURES_RECONCILED);
-            case ARRIVED -> counters.count(Counter.ARRIVALS_RECONCILED);
-            case ERASED -> counters.count(Counter.ERASURES_REPEATED);
+            case DEPARTED -> context.counters().count(Counter.DEPARTURES_RECONCILED);
+            case ARRIVED -> context.counters().count(Counter.ARRIVALS_RECONCILED);
+            case ERASED -> context.counters().count(Counter.ERASURES_REPEATED);
             case LOST -> {
-                counters.count(Counter.CUSTOMERS_LOST);
+                context.counters().count(Counter.CUSTOMERS_LOST);
                 if (!complete.listUnreconciledJurisdictions(digest).isEmpty()) {
                     lastClaimableLoss = digest;
                 }
@@ -666,9 +635,9 @@ final class Reconciliation {
     /** The wait is limited, because no replica may have intact records, and one may never answer. */
     private boolean awaitsRepair(Digest digest) {
         long deadlineMillis =
-                repairDeadlines.computeIfAbsent(digest, _ -> clock.getNowMillis() + REPAIR_TIMEOUT_MILLIS);
+                repairDeadlines.computeIfAbsent(digest, _ -> context.clock().getNowMillis() + REPAIR_TIMEOUT_MILLIS);
         Damage damage = customers.findDamage(digest);
-        return clock.getNowMillis() < deadlineMillis && (damage == null || !damage.isUnrepairable());
+        return context.clock().getNowMillis() < deadlineMillis && (damage == null || !damage.isUnrepairable());
     }
 
     private void proposeChange(Change change) {
@@ -678,7 +647,7 @@ final class Reconciliation {
     /** Until every other recovery has passed {@code last}, this group grants claims, and no operator can erase a loss. */
     private void awaitClaims(Digest last) {
         if (page == null) {
-            page = new InventoryPage(localShard, clock, random, border, last, last, List.of());
+            page = new InventoryPage(context, last, last, List.of());
         }
         page.sendDueQueries();
         if (!page.isComplete()) {
@@ -694,7 +663,7 @@ final class Reconciliation {
     /** A disk can have received data as a holder that only a lost entry named, and receipts must name it. */
     private void finish() {
         RecoveryPlan plan = Objects.requireNonNullElse(
-                incarnations.findPlan(partition.getIndex()), RecoveryPlan.getDefaultInstance());
+                context.incarnations().findPlan(partition.getIndex()), RecoveryPlan.getDefaultInstance());
         List<Holder> missingHolders = plan.getLostDisksList().stream()
                 .filter(disk -> group.findHolder(disk.getReplicaId(), disk.getNodeId(), disk.getDiskId()) == null
                         && group.getHolders().stream()
@@ -703,7 +672,7 @@ final class Reconciliation {
                                         && !holder.hasRelease()))
                 .toList();
         if (missingHolders.isEmpty()) {
-            counters.count(Counter.GROUPS_RECONCILED);
+            context.counters().count(Counter.GROUPS_RECONCILED);
             leader.finishReconciliation();
         } else {
             leader.proposeHolders(missingHolders);

@@ -1,10 +1,6 @@
 package io.domicile.core.recovery;
 
-import io.domicile.core.host.ShardSettings;
-import io.domicile.core.merge.CatchUp;
 import io.domicile.core.move.Border;
-import io.domicile.core.move.LostHolders;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
@@ -14,12 +10,9 @@ import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
-import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.RecoveryIdentity;
-import io.domicile.core.runtime.ShardHealth;
-import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -38,7 +31,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,19 +39,17 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
+    private final RecoveryContext context;
     private final LocalShard localShard;
-    private final Counters counters;
     private final Incarnations incarnations;
     private final Session session;
     private final Partitions partitions;
-    private final Customers customers;
     private final Border border;
     private final Witnesses witnesses;
     private final Runnable onJoin;
     private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
     private final WriteTimeRecorder writeTimeRecorder;
-    private final Reconciliation.ReconciliationFactory reconciliationFactory;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final MarkedCustomers markedCustomers;
 
@@ -82,59 +72,23 @@ public final class RecoveryCoordinator {
     private int continuingIncarnation;
 
     public RecoveryCoordinator(
-            LocalShard localShard,
-            ShardSettings settings,
-            LocalClock clock,
-            RandomGenerator random,
-            Counters counters,
-            ShardHealth health,
-            Incarnations incarnations,
+            RecoveryContext context,
             Session session,
-            Partitions partitions,
             ReplicaLifecycle lifecycle,
-            Customers customers,
-            CatchUp catchUp,
-            Border border,
             Witnesses witnesses,
             Runnable onJoin) {
+        this.context = context;
         this.witnesses = witnesses;
         this.onJoin = onJoin;
-        this.localShard = localShard;
-        this.counters = counters;
-        this.incarnations = incarnations;
+        localShard = context.localShard();
+        incarnations = context.incarnations();
         this.session = session;
-        this.partitions = partitions;
-        this.customers = customers;
-        this.border = border;
+        partitions = context.partitions();
+        border = context.border();
         markedCustomers = new MarkedCustomers(localShard);
-        writeTimeRecorder = new WriteTimeRecorder(localShard, clock, health, incarnations, partitions);
-        planExecutor = new PlanExecutor(localShard, counters, incarnations, partitions, lifecycle);
-        responder = new InventoryResponder(
-                localShard,
-                settings,
-                clock,
-                partitions,
-                customers,
-                border,
-                new LostHolders(localShard, incarnations),
-                this::hasAllCustomers,
-                this::findCursor);
-        reconciliationFactory = (partition, group, leader) -> new Reconciliation(
-                localShard,
-                settings,
-                clock,
-                random,
-                counters,
-                health,
-                incarnations,
-                customers,
-                catchUp,
-                border,
-                finishedAttempts,
-                markedCustomers,
-                partition,
-                group,
-                leader);
+        writeTimeRecorder = new WriteTimeRecorder(context);
+        planExecutor = new PlanExecutor(context, lifecycle);
+        responder = new InventoryResponder(context, this::hasAllCustomers, this::findCursor);
     }
 
     /** Returns whether an operator has accepted the loss of whatever {@code partition} has forgotten. */
@@ -206,7 +160,7 @@ public final class RecoveryCoordinator {
         erasures = null;
         if (incarnation != continuingIncarnation) {
             finishedAttempts.clear();
-            earlierErasureCount = counters.getCount(Counter.ERASURES_REPEATED);
+            earlierErasureCount = context.counters().getCount(Counter.ERASURES_REPEATED);
             markedCustomers.clearLists();
         }
         surveyedJurisdictions.clear();
@@ -281,7 +235,9 @@ public final class RecoveryCoordinator {
 
                     reconciliations
                             .computeIfAbsent(
-                                    leader, _ -> reconciliationFactory.createReconciliation(partition, group, leader))
+                                    leader,
+                                    _ -> new Reconciliation(
+                                            context, finishedAttempts, markedCustomers, partition, group, leader))
                             .advance(erasures);
                 }
             }
@@ -319,7 +275,8 @@ public final class RecoveryCoordinator {
                 .addAllWitnessedDiskIds(witnesses.getWitnessedDiskIds())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .addAllWaitingFor(awaited)
-                .setReerasedCustomerCount((int) (counters.getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
+                .setReerasedCustomerCount(
+                        (int) (context.counters().getCount(Counter.ERASURES_REPEATED) - earlierErasureCount))
                 .setNewestWriteMillis(incarnations.getNewestWriteMillis())
                 .putAllLaggingWriteMillis(incarnations.getLaggingWriteMillis())
                 .build();
@@ -358,7 +315,10 @@ public final class RecoveryCoordinator {
 
     /** Returns whether the shard has a customer or a log entry. */
     public boolean hasData() {
-        return !customers.getStore().listCustomers(Digest.MIN, Digest.MAX, 1).isEmpty()
+        return !context.customers()
+                        .getStore()
+                        .listCustomers(Digest.MIN, Digest.MAX, 1)
+                        .isEmpty()
                 || partitions.getGroups().stream().anyMatch(group -> group.getLastIndex() > 0);
     }
 

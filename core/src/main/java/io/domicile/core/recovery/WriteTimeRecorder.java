@@ -1,12 +1,8 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Incarnations;
-import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.runtime.ShardHealth;
-import io.domicile.core.time.LocalClock;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,38 +10,28 @@ import java.util.Map;
 final class WriteTimeRecorder {
     private static final long INTERVAL_MILLIS = 1_000;
 
-    private final LocalShard localShard;
-    private final LocalClock clock;
-    private final ShardHealth health;
+    private final RecoveryContext context;
     private final Incarnations incarnations;
-    private final Partitions partitions;
     /** The last index of each group, when it was last caught up. */
     private Map<RaftGroup, Long> lastIndexes = Map.of();
 
     private long nextCheckMillis;
 
-    WriteTimeRecorder(
-            LocalShard localShard,
-            LocalClock clock,
-            ShardHealth health,
-            Incarnations incarnations,
-            Partitions partitions) {
-        this.localShard = localShard;
-        this.clock = clock;
-        this.health = health;
-        this.incarnations = incarnations;
-        this.partitions = partitions;
+    WriteTimeRecorder(RecoveryContext context) {
+        this.context = context;
+        incarnations = context.incarnations();
     }
 
     /** The entries that a lagging replica receives are old, so only a group that is caught up counts. */
     void tick() {
-        if (clock.getNowMillis() < nextCheckMillis || !health.hasCapacity()) {
+        if (context.clock().getNowMillis() < nextCheckMillis
+                || !context.health().hasCapacity()) {
             return;
         }
-        nextCheckMillis = clock.getNowMillis() + INTERVAL_MILLIS;
+        nextCheckMillis = context.clock().getNowMillis() + INTERVAL_MILLIS;
         Map<RaftGroup, Long> indexes = new HashMap<>();
         boolean hasNewEntries = false;
-        for (RaftGroup group : partitions.getGroups()) {
+        for (RaftGroup group : context.partitions().getGroups()) {
             if (isServingCustomers(group)) {
                 indexes.put(group, group.getLastIndex());
                 hasNewEntries |= group.getLastIndex() > lastIndexes.getOrDefault(group, 0L);
@@ -56,8 +42,8 @@ final class WriteTimeRecorder {
         lastIndexes = indexes;
         if (hasNewEntries) {
             incarnations.setNewestWriteMillis(
-                    clock.getWallMillis(),
-                    partitions.getAll().stream()
+                    context.clock().getWallMillis(),
+                    context.partitions().getAll().stream()
                             .filter(partition -> !partition.getGroups().stream().allMatch(this::isServingCustomers))
                             .map(Partition::getIndex)
                             .toList());
@@ -65,7 +51,7 @@ final class WriteTimeRecorder {
     }
 
     private boolean isServingCustomers(RaftGroup group) {
-        return group.getPartition() != localShard.getTopology().getCatalogPartition()
+        return group.getPartition() != context.localShard().getTopology().getCatalogPartition()
                 && !group.isRecovering()
                 && !group.isReconciling()
                 && (group.getLeader() != null || group.isCaughtUpFollower());
