@@ -29,7 +29,7 @@ The query also names erasure notices. If another jurisdiction serves the id, the
 **Cost.** One border message and two fields. A recovered third jurisdiction can get a header for such a customer. After a recovery abroad, a page covers at
 most 512 moved or erased customers with the default settings, and concurrent recoveries wait for each other more often.
 
-**Not fixed.** If the new customer's home is recovered at the same time as the copy with the old erasure, it repeats that erasure
+**Left open.** If the new customer's home is recovered at the same time as the copy with the old erasure, it repeats that erasure
 (`newCustomerWithSameIdSurvivesConcurrentRecoveryOfErasure`). The preview says so. The rule above cannot cover a home that is reconciling: its header equals that of
 a customer who was erased in the lost time. Stored notices have no attempt, and no header says which creation it belongs to. For the same reason, the old
-customer's restored records count as an earlier stay of a new one that has moved there and is lost.
+customer's restored records count as an earlier stay of a new one that has moved there and is lost. The [quarantine](../quarantine.md) later closed both.

@@ -16,6 +16,6 @@ digest, so this state looks like that of a customer who moved abroad and was era
    were restored to before any recovery, us repeated the erasure from a receipt, and eu was then recovered from a newer copy: it served
    the erased customer, whom it erases without the rule. The rule also stops protecting after any later recovery abroad.
 
-A safe fix must remove the old notices while the home serves, which needs a new exchange between jurisdictions.
+**Fix.** No rule can decide it, so the customer is [quarantined](../quarantine.md).
 
-**Test.** `RecreatedCustomerRecoveryTest.keepsCustomerWhoseIdHasNoticeOfEarlierErasure` is expected to fail. The changelog has an upgrade step.
+**Test.** `RecreatedCustomerRecoveryTest.keepsCustomerWhoseIdHasNoticeOfEarlierErasure` failed before.
