@@ -102,7 +102,7 @@ final class PeerFrameReader {
         return envelope;
     }
 
-    /** Returns the low halves of the digests whose changes the frame appends. */
+    /** Returns the high halves of the digests whose changes the frame appends. */
     LongList getChangedCustomers() {
         return changedCustomers;
     }
@@ -177,7 +177,7 @@ final class PeerFrameReader {
             PartitionEntry entry = entryViews[Math.min(entryCount++, KEPT_VIEW_COUNT)];
             if (entry.wrap(message.readNextEntry(field)).hasChange()) {
                 mutations.validateMutations(entry.getChange().getEncodedMutations());
-                changedCustomers.add(entry.getChange().getDigestLow());
+                changedCustomers.add(entry.getChange().getDigestHigh());
             }
         }
     }

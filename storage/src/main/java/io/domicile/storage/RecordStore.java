@@ -136,20 +136,20 @@ public interface RecordStore extends AutoCloseable {
     /** Hints that these requests, which may be invalid, are about to run. It has no visible effect, and does no I/O. */
     default void prefetchRequests(List<RequestView> requests) {}
 
-    /** Like {@link #prefetchRequests}, for the headers of the customers whose digests have these low halves. */
-    default void prefetchHeaders(LongList digestLows) {}
+    /** Like {@link #prefetchRequests}, for the headers of the customers whose digests have these high halves. */
+    default void prefetchHeaders(LongList digestHighs) {}
 
     /** Adds a change of a customer that this replica serves, and may have cached, to the next {@link #prefetchChanges}. */
     default void announceChange(ChangeView change) {}
 
     /** Adds only a customer's header to the next {@link #prefetchChanges}. */
-    default void announceHeader(long digestLow) {}
+    default void announceHeader(long digestHigh) {}
 
     /** Like {@link #prefetchRequests}, for the announced changes. */
     default void prefetchChanges() {}
 
     /** Returns a hint whether {@link #announceChange} is useful for a customer whose header was just prefetched. */
-    default boolean mayHaveCachedRecords(long digestLow) {
+    default boolean mayHaveCachedRecords(long digestHigh) {
         return true;
     }
 

@@ -228,7 +228,7 @@ final class ModelComparison {
     }
 
     private void compareReads(Digest digest) {
-        store.prefetchHeaders(LongList.of(digest.low()));
+        store.prefetchHeaders(LongList.of(digest.high()));
         assertThat(readState(store, digest)).as("state at step %d", step).isEqualTo(readState(model, digest));
         int generation = getGeneration(digest);
         ByteString key = createKey(digest, generation);

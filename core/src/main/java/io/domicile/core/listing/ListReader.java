@@ -62,7 +62,7 @@ final class ListReader {
         Digest next = first;
         for (int batchIndex = 0; batchIndex < MAX_BATCH_COUNT; batchIndex++) {
             List<Digest> batch = request.getQuarantinedOnly() ? listMarkedDigests(next, last) : listDigests(next, last);
-            store.prefetchHeaders(LongArrayList.toList(batch.stream().mapToLong(Digest::low)));
+            store.prefetchHeaders(LongArrayList.toList(batch.stream().mapToLong(Digest::high)));
             if (!loader.test(() -> tryReads(batch, request))) {
                 return visitedCount == 0 ? Outcome.LOADING : Outcome.LISTED;
             }

@@ -1,12 +1,17 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Entry;
 import io.domicile.storage.RecordStore;
 import java.util.stream.Stream;
 
 /** Loads what a batch of committed entries will touch into the CPU cache, in stages whose misses overlap. */
 final class EntryPrefetcher {
+    private static final int CHANGE_TAG = (Entry.CHANGE_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    private static final int DIGEST_HIGH_TAG = (Change.DIGEST_HIGH_FIELD_NUMBER << 3) | ProtoReader.FIXED64;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;
     private static final int MAX_ENTRY_COUNT = 2 * ApplyQueue.BATCH_ENTRY_COUNT;
@@ -14,8 +19,9 @@ final class EntryPrefetcher {
     private final RecordStore store;
     private final Slice[] entries =
             Stream.generate(Slice::new).limit(MAX_ENTRY_COUNT).toArray(Slice[]::new);
-    private final long[] digestLows = new long[MAX_ENTRY_COUNT];
+    private final long[] digestHighs = new long[MAX_ENTRY_COUNT];
     private final PartitionEntry entryView = new PartitionEntry();
+    private final ProtoReader reader = new ProtoReader();
     private int entryCount;
 
     /** Keeps the compiler from removing the loads. */
@@ -31,8 +37,7 @@ final class EntryPrefetcher {
             if (entryCount == MAX_ENTRY_COUNT) {
                 prefetchEntries();
             }
-            group.readEntry(index, entries[entryCount]);
-            digestLows[entryCount++] = group.getOwnerKey(index);
+            group.readEntry(index, entries[entryCount++]);
         }
     }
 
@@ -45,12 +50,16 @@ final class EntryPrefetcher {
             for (int offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
                 sum += entry.getByte(offset);
             }
-            store.announceHeader(digestLows[position]);
         }
         sink = sum;
+        for (int position = 0; position < entryCount; position++) {
+            digestHighs[position] = peekDigestHigh(entries[position]);
+            store.announceHeader(digestHighs[position]);
+        }
+        reader.clear();
         store.prefetchChanges();
         for (int position = 0; position < entryCount; position++) {
-            if (store.mayHaveCachedRecords(digestLows[position])
+            if (store.mayHaveCachedRecords(digestHighs[position])
                     && entryView.wrap(entries[position]).hasChange()) {
                 store.announceChange(entryView.getChange());
             }
@@ -59,5 +68,19 @@ final class EntryPrefetcher {
         store.prefetchChanges();
         entryView.clear();
         entryCount = 0;
+    }
+
+    /** Returns the high half of the digest if that is the first field of the entry's change, and otherwise 0. */
+    private long peekDigestHigh(Slice entry) {
+        reader.wrap(entry);
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            if (tag == CHANGE_TAG) {
+                reader.enterMessage();
+                return reader.hasRemaining() && reader.readTag() == DIGEST_HIGH_TAG ? reader.readFixed64() : 0;
+            }
+            reader.skipField(tag);
+        }
+        return 0;
     }
 }

@@ -10,12 +10,35 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Cleaner;
 
 /** The memory management calls of the C library for which the JDK has no API. */
 public final class NativeMemory {
+    /** Memory from the C library. If it is not freed, that happens once this object is unreachable. */
+    public static final class Allocation {
+        private final long address;
+        private final Cleaner.Cleanable cleanable;
+
+        private Allocation(MemorySegment memory) {
+            address = memory.address();
+            cleanable = CLEANER.register(this, () -> freeMemory(memory));
+        }
+
+        public long getAddress() {
+            return address;
+        }
+
+        public void free() {
+            cleanable.clean();
+        }
+    }
+
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
+
     static final int MADV_RANDOM = 1;
     static final int MADV_WILLNEED = 3;
 
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
@@ -26,6 +49,10 @@ public final class NativeMemory {
     private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
     private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
     private static final MethodHandle MEMSET = linkFunction("memset", ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle ALIGNED_ALLOC = linkFunction("aligned_alloc", ADDRESS, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private NativeMemory() {}
 
@@ -47,6 +74,36 @@ public final class NativeMemory {
         return memory;
     }
 
+    /** Returns populated zeros that are aligned to their size, a power of two. A huge page needs that alignment. */
+    @SuppressWarnings("restricted") // The size is that of the allocation.
+    public static Allocation allocateAligned(long sizeBytes) {
+        MemorySegment address = (MemorySegment) callFunction(ALIGNED_ALLOC, sizeBytes, sizeBytes);
+        if (address.address() == 0) {
+            throw new IllegalStateException("aligned_alloc cannot allocate " + sizeBytes + " bytes of memory");
+        }
+        MemorySegment memory = address.reinterpret(sizeBytes);
+        if (sizeBytes >= HUGE_PAGE_BYTES) {
+            adviseKernel(memory, MADV_HUGEPAGE);
+        }
+        populatePages(memory);
+        return new Allocation(memory);
+    }
+
+    private static void freeMemory(MemorySegment memory) {
+        if (memory.byteSize() >= HUGE_PAGE_BYTES) {
+            // The C library may keep freed memory.
+            releasePages(memory);
+        }
+        callFunction(FREE, memory);
+    }
+
+    /** Returns whole pages of a mapping to the system at once. They stay mapped, and read as zeros. */
+    public static void releasePages(MemorySegment memory) {
+        if (adviseKernel(memory, MADV_DONTNEED) != 0) {
+            throw new IllegalStateException("madvise cannot release " + memory.byteSize() + " bytes of memory");
+        }
+    }
+
     /** Zeroes {@code memory} in native code, where its page faults do not delay a safepoint. */
     public static void populatePages(MemorySegment memory) {
         callFunction(MEMSET, memory, 0, memory.byteSize());
@@ -57,11 +114,14 @@ public final class NativeMemory {
         return (int) callFunction(MADVISE, memory, memory.byteSize(), advice);
     }
 
-    @SuppressWarnings("restricted") // The layouts are those of the functions' declarations on 64-bit Linux.
     private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
+        return linkFunction(name, FunctionDescriptor.of(result, parameters));
+    }
+
+    @SuppressWarnings("restricted") // The layouts are those of the functions' declarations on 64-bit Linux.
+    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 
     private static Object callFunction(MethodHandle function, Object... arguments) {

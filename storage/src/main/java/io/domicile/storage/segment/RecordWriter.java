@@ -8,7 +8,6 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.Import;
@@ -20,15 +19,16 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.DeletedRanges;
+import io.domicile.storage.segment.index.DigestRange;
 import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.index.PendingErasures;
 import io.domicile.storage.segment.job.Pipeline;
 import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.memtable.Memtable;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes, imports and removals on the shard's thread. {@link RecordStore} specifies the methods. */
@@ -39,7 +39,7 @@ final class RecordWriter {
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final DamageTracker damage;
-    private final NavigableSet<Digest> unfinishedMoves;
+    private final PendingErasures erasures;
     private final Set<Changes> openImports = new LinkedHashSet<>();
     private final RecordCache cache;
     private final DeletedRanges deletedRanges;
@@ -53,11 +53,11 @@ final class RecordWriter {
             DeletedRanges deletedRanges,
             Spiller spiller,
             Pipeline pipeline) {
-        index = recovered.index();
+        index = recovered.storage().index();
         headerCache = recovered.headerCache();
         buffer = recovered.buffer();
         damage = recovered.damage();
-        unfinishedMoves = recovered.unfinishedMoves();
+        erasures = recovered.storage().erasures();
         spillBytes = recovered.storage().settings().stepBytes();
         this.cache = cache;
         this.deletedRanges = deletedRanges;
@@ -67,7 +67,7 @@ final class RecordWriter {
 
     void apply(ChangeView change) {
         EncodedRecord.checkSizes(change);
-        Customer customer = index.findOrAdd(change.getDigestHigh(), change.getDigestLow());
+        Customer customer = loadForChange(change.getDigestHigh(), change.getDigestLow());
         if (change.isClear() || !customer.isPresent()) {
             cache.eraseCustomer(customer);
         }
@@ -93,61 +93,62 @@ final class RecordWriter {
     }
 
     Import beginImport(Digest digest, int generation) {
-        Changes changes = buffer.createChanges(index.findOrAdd(digest), generation, true);
-        openImports.add(changes);
-        return new OpenImport(changes);
+        return new OpenImport(buffer.createChanges(loadForChange(digest.high(), digest.low()), generation, true));
     }
 
     /** A delta replaces the pending changes, so it starts as their copy. Spilled extents cannot be copied. */
     boolean acceptsDelta(Digest digest) {
-        Customer customer = index.find(digest);
+        Customer customer = index.findVisible(digest);
         Changes pending = customer == null ? null : customer.pending;
-        return customer != null
-                && customer.isPresent()
-                && !customer.isDamaged()
-                && (pending == null || !pending.hasSpilled());
+        return customer != null && !customer.isDamaged() && (pending == null || !pending.hasSpilled());
     }
 
     Import beginDeltaImport(Digest digest) {
         if (!acceptsDelta(digest)) {
             throw new IllegalStateException("Customer " + digest + " accepts no delta");
         }
-        Changes changes = buffer.copyPending(index.findOrAdd(digest));
-        openImports.add(changes);
-        return new OpenImport(changes);
+        return new OpenImport(buffer.copyPending(loadForChange(digest.high(), digest.low())));
     }
 
-    /** The cache entries of a whole partition take long to zero, so the purge does that, in steps. No read sees them. */
-    void removeCustomers(Digest first, Digest last) {
-        index.visitFrom(first, customer -> {
-            if (customer.getDigest().compareTo(last) > 0) {
-                return false;
-            }
-            if (customer.isPresent()) {
-                headerCache.removeHeader(customer);
-                unfinishedMoves.remove(customer.getDigest());
-                replacePending(buffer.createChanges(customer, 0, true));
-            }
-            customer.setEverRemoved(true);
-            buffer.queueErasure(customer);
-            return true;
-        });
+    /**
+     * Hides the customers. The removal of each is completed when a change, a checkpoint or a purge loads it, or at once if a list
+     * in the heap would still show it.
+     */
+    void removeCustomers(DigestRange range) {
+        index.removeRange(range);
+        erasures.addRange(range);
+        Stream.of(
+                        headerCache.listFlaggedCustomers(range),
+                        damage.listCustomers(range.first(), range.last(), Integer.MAX_VALUE))
+                .flatMap(List::stream)
+                .forEach(digest -> loadForChange(digest.high(), digest.low()));
     }
 
-    long getCustomerCount() {
-        return headerCache.getCustomerCount();
+    /** Returns a customer that the caller is about to flush. It joins no queue, in which a whole partition would stay loaded. */
+    Customer loadForFlush(Digest digest) {
+        Customer customer = index.findOrAdd(digest.high(), digest.low());
+        if (index.takeRemoval(customer)) {
+            completeRemoval(customer);
+        }
+        return customer;
     }
 
-    NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
-        return headerCache.getQuarantinedCustomers();
+    private Customer loadForChange(long digestHigh, long digestLow) {
+        Customer customer = index.findOrAdd(digestHigh, digestLow);
+        if (index.takeRemoval(customer)) {
+            completeRemoval(customer);
+            buffer.queueCustomer(customer);
+        }
+        return customer;
     }
 
-    List<Digest> listCustomersWithWork(Digest first, Digest last) {
-        return headerCache.listCustomersWithWork(first, last);
-    }
-
-    List<Digest> listCustomersWithUnfinishedMoves() {
-        return List.copyOf(unfinishedMoves);
+    private void completeRemoval(Customer customer) {
+        customer.setEverRemoved(true);
+        if (customer.isPresent()) {
+            cache.eraseCustomer(customer);
+            headerCache.removeHeader(customer);
+            replacePending(buffer.createChanges(customer, 0, true));
+        }
     }
 
     /** Queues the records that open imports hold in memory to be written out. */
@@ -160,6 +161,7 @@ final class RecordWriter {
         deletedRanges.removeCustomer(changes.customer);
         if (changes.cleared && changes.customer.isDamaged()) {
             damage.markRepaired(changes.customer);
+            erasures.addCustomer(changes.customer);
         }
         Changes replaced = changes.customer.pending;
         if (replaced != null) {
@@ -180,18 +182,11 @@ final class RecordWriter {
         // durable.
         boolean erases = Integer.compareUnsigned(header.getGeneration(), customer.generation) > 0
                 || (!customer.isPresent() && customer.wasEverRemoved());
-        if (erases) {
-            buffer.queueErasure(customer);
-        }
-
-        boolean isListed = customer.isPresent() && customer.hasUnfinishedMoves();
-        if (header.hasUnfinishedMoves() && !isListed) {
-            unfinishedMoves.add(customer.getDigest());
-        } else if (!header.hasUnfinishedMoves() && isListed) {
-            unfinishedMoves.remove(customer.getDigest());
-        }
         headerCache.putHeader(customer, header);
-        buffer.chargePlacement(customer);
+        buffer.chargePlacement(customer, header.getPlacement());
+        if (erases) {
+            erasures.addCustomer(customer);
+        }
     }
 
     private final class OpenImport implements Import {
@@ -203,6 +198,8 @@ final class RecordWriter {
         OpenImport(Changes changes) {
             hasUnversionedRecord = changes.memtable.hasUnversionedRecord();
             this.changes = changes;
+            changes.customer.addPin();
+            openImports.add(changes);
         }
 
         @Override
@@ -227,11 +224,13 @@ final class RecordWriter {
             Changes installed = endImport();
             cache.eraseCustomer(installed.customer);
             replacePending(installed);
+            buffer.queueCustomer(installed.customer);
             installed.installed = true;
             if (installed.cleared || hasUnversionedRecord) {
                 installed.deltaFloorSequence = header.getSequence();
             }
             setHeader(installed.customer, copyHeader(header));
+            index.removePin(installed.customer);
         }
 
         @Override
@@ -239,7 +238,8 @@ final class RecordWriter {
             if (changes != null) {
                 Changes discarded = endImport();
                 spiller.abandonChanges(discarded);
-                buffer.queueErasure(discarded.customer);
+                erasures.addCustomer(discarded.customer);
+                index.removePin(discarded.customer);
             }
         }
 

@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.segment.cache.RecordCache;
@@ -20,9 +21,15 @@ import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.DeletedRanges;
+import io.domicile.storage.segment.index.DigestCursor;
+import io.domicile.storage.segment.index.DigestRange;
+import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.index.PendingErasures;
+import io.domicile.storage.segment.index.UnsavedRemovals;
 import io.domicile.storage.segment.job.CheckpointJob;
 import io.domicile.storage.segment.job.Cleaner;
 import io.domicile.storage.segment.job.CleaningPolicy;
@@ -40,7 +47,6 @@ import io.domicile.storage.segment.read.Prefetcher;
 import io.domicile.storage.segment.read.ReadAhead;
 import io.domicile.storage.segment.read.RecordReader;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -62,6 +68,8 @@ public final class SegmentStore implements RecordStore {
     private final Storage storage;
     private final DamageMarker damageMarker;
     private final CustomerIndex index;
+    private final HeaderCache headerCache;
+    private final UnsavedRemovals unsavedRemovals;
     private final RecordCache cache;
     private final Prefetcher prefetcher;
     private final ReadAhead readAhead;
@@ -85,15 +93,17 @@ public final class SegmentStore implements RecordStore {
         damaged = damageMarker.isPresent();
         storage = recovered.storage();
         storage.log().measureLiveBytes();
-        index = recovered.index();
+        index = storage.index();
+        headerCache = recovered.headerCache();
+        unsavedRemovals = new UnsavedRemovals();
         buffer = recovered.buffer();
         spiller = new Spiller(storage, buffer);
         cleaningPolicy = new CleaningPolicy(storage.log(), storage.settings());
         damage = recovered.damage();
         verifier = new SegmentVerifier(storage, index, damage);
-        Merger merger = new Merger(storage, cleaningPolicy, damage);
-        Flusher flusher = new Flusher(storage, buffer, merger, damage);
-        Cleaner cleaner = new Cleaner(storage, index, cleaningPolicy, damage, flusher, merger, scheduler);
+        Merger merger = new Merger(storage, recovered.mergeCandidates(), cleaningPolicy, damage);
+        Flusher flusher = new Flusher(storage, buffer, headerCache, merger, damage);
+        Cleaner cleaner = new Cleaner(storage, cleaningPolicy, damage, flusher, merger, scheduler);
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         deferredEraser = new DeferredEraser(storage);
@@ -113,13 +123,16 @@ public final class SegmentStore implements RecordStore {
                         merger,
                         verifier,
                         spareAllocator));
-        cache = new RecordCache(storage.settings().recordCacheBytes(), disk.openQueue("cache"));
+        WorkQueue populationQueue = disk.openQueue("cache");
+        index.setPopulationQueue(populationQueue);
+        cache = new RecordCache(storage.settings().recordCacheBytes(), populationQueue);
         prefetcher = new Prefetcher(index, cache.createPrefetch());
         DeletedRanges deletedRanges = new DeletedRanges();
-        readAhead = new ReadAhead(storage.settings(), disk.openQueue("read-ahead"), storage.files(), cache, buffer);
+        readAhead =
+                new ReadAhead(storage.settings(), disk.openQueue("read-ahead"), storage.files(), cache, buffer, index);
         reader = new RecordReader(
                 index,
-                recovered.headerCache(),
+                headerCache,
                 cache,
                 buffer,
                 deletedRanges,
@@ -129,7 +142,6 @@ public final class SegmentStore implements RecordStore {
                 new Loader(disk, storage.files(), storage.shardReader().getSource()),
                 readAhead);
         writer = new RecordWriter(recovered, cache, deletedRanges, spiller, pipeline);
-        recovered.customers().forEach(merger::considerCustomer);
     }
 
     /**
@@ -152,14 +164,17 @@ public final class SegmentStore implements RecordStore {
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings, Scheduler scheduler, boolean isCopy) {
         DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
         SegmentFiles files = new SegmentFiles(disk);
+        CustomerIndex index = new CustomerIndex(settings);
         try {
             return new SegmentStore(
                     disk,
                     damageMarker,
-                    StoreRecovery.recoverStore(disk, settings, files, damageMarker, scheduler::getPolledNanos, isCopy),
+                    StoreRecovery.recoverStore(
+                            disk, settings, index, files, damageMarker, scheduler::getPolledNanos, isCopy),
                     scheduler);
         } catch (RuntimeException e) {
             files.close();
+            index.close();
             throw e;
         }
     }
@@ -185,13 +200,13 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void announceHeader(long digestLow) {
-        prefetcher.announceHeader(digestLow);
+    public void announceHeader(long digestHigh) {
+        prefetcher.announceHeader(digestHigh);
     }
 
     @Override
-    public boolean mayHaveCachedRecords(long digestLow) {
-        Customer customer = index.guessCustomer(digestLow);
+    public boolean mayHaveCachedRecords(long digestHigh) {
+        Customer customer = index.guessCustomer(digestHigh);
         return customer != null && cache.mayHaveEntries(customer);
     }
 
@@ -202,7 +217,7 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public long getCustomerCount() {
-        return writer.getCustomerCount();
+        return index.getVisibleCount();
     }
 
     @Override
@@ -217,8 +232,8 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void readCustomerAhead(Digest digest) {
-        Customer customer = index.find(digest);
-        if (customer != null && customer.isPresent()) {
+        Customer customer = index.findVisible(digest);
+        if (customer != null) {
             readAhead.addCustomer(customer);
         }
     }
@@ -254,8 +269,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public void prefetchHeaders(LongList digestLows) {
-        prefetcher.prefetchHeaders(digestLows);
+    public void prefetchHeaders(LongList digestHighs) {
+        prefetcher.prefetchHeaders(digestHighs);
     }
 
     @Override
@@ -326,37 +341,31 @@ public final class SegmentStore implements RecordStore {
 
     @Override
     public void removeCustomers(Digest first, Digest last) {
-        writer.removeCustomers(first, last);
+        DigestRange range = new DigestRange(first, last);
+        int previousCount = index.getVisibleCount();
+        writer.removeCustomers(range);
+        unsavedRemovals.addRemoval(range, previousCount - index.getVisibleCount());
+        cleaningPolicy.noteRemovals();
     }
 
     @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
-        List<IndexEntry> entries = new ArrayList<>();
-        index.visitFrom(first, customer -> {
-            if (entries.size() >= limit || customer.getDigest().compareTo(last) > 0) {
-                return false;
-            }
-            if (customer.isPresent()) {
-                entries.add(new IndexEntry(customer.getDigest(), customer.sequence));
-            }
-            return true;
-        });
-        return entries;
+        return index.listVisibleCustomers(first, last, limit);
     }
 
     @Override
     public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
-        return writer.getQuarantinedCustomers();
+        return headerCache.getQuarantinedCustomers();
     }
 
     @Override
     public List<Digest> listCustomersWithWork(Digest first, Digest last) {
-        return writer.listCustomersWithWork(first, last);
+        return headerCache.listCustomersWithWork(first, last);
     }
 
     @Override
     public List<Digest> listCustomersWithUnfinishedMoves() {
-        return writer.listCustomersWithUnfinishedMoves();
+        return headerCache.listCustomersWithUnfinishedMoves();
     }
 
     @Override
@@ -368,18 +377,20 @@ public final class SegmentStore implements RecordStore {
     public Consumer<Runnable> prepareCheckpoint() {
         ChangeBuffer.Mark mark = buffer.createMark();
         boolean clearsDamage = damageCleared;
-        return onDurable -> startCheckpoint(mark, clearsDamage, onDurable);
+        long removalCount = unsavedRemovals.getAddedCount();
+        return onDurable -> startCheckpoint(mark, removalCount, clearsDamage, onDurable);
     }
 
-    private void startCheckpoint(ChangeBuffer.Mark mark, boolean clearsDamage, Runnable onDurable) {
+    private void startCheckpoint(ChangeBuffer.Mark mark, long removalCount, boolean clearsDamage, Runnable onDurable) {
         if (checkpointer.isInProgress()) {
             throw new IllegalStateException("A checkpoint is already in progress");
         }
         writer.spillOpenImports();
+        UnsavedRemovals.Batch removals = unsavedRemovals.takeRemovals(removalCount);
         startRequest(
                 checkpointer,
-                buffer.countChangedCustomers(mark),
-                buffer.drainChangedCustomers(mark),
+                removals.customerCount() + buffer.countChangedCustomers(mark),
+                drainCustomers(new DigestCursor(index, removals.ranges()), mark),
                 null,
                 clearsDamage ? damageMarker::remove : () -> {},
                 () -> {
@@ -398,16 +409,17 @@ public final class SegmentStore implements RecordStore {
             throw new IllegalStateException("A purge is already in progress");
         }
         reader.zeroBuffers();
-        List<Customer> customers = buffer.takeCustomersToErase();
-        CustomerEraser eraser = new CustomerEraser(storage, customers);
+        PendingErasures.Purge purge = storage.erasures().takePurge(writer::loadForFlush);
+        CustomerEraser eraser = new CustomerEraser(storage, purge.customers());
         long headId = storage.log().getHeadId();
         startRequest(
                 purger,
-                customers.size(),
-                customers.stream().map(this::eraseCacheIfRemoved).iterator(),
+                0,
+                eraser,
                 eraser,
                 () -> {},
                 () -> readAhead.runAfterBatches(() -> {
+                    purge.onErased().run();
                     deferredEraser.addPurge(eraser.getDeferredErasures(), headId, onPartlyErased, onErased);
                     pipeline.startNextStep();
                 }));
@@ -507,25 +519,40 @@ public final class SegmentStore implements RecordStore {
         reader.close();
         readAhead.close();
         cache.close();
+        index.close();
         storage.files().close();
     }
 
-    private Customer eraseCacheIfRemoved(Customer customer) {
-        if (!customer.isPresent()) {
-            cache.eraseCustomer(customer);
-        }
-        return customer;
+    CustomerIndex getIndex() {
+        return index;
+    }
+
+    /** Returns the customers of a checkpoint. Removals come first, because they make other changes obsolete. */
+    private CustomerCursor drainCustomers(Iterator<Digest> removedDigests, ChangeBuffer.Mark mark) {
+        return new CustomerCursor() {
+            @Override
+            public boolean hasNext() {
+                return removedDigests.hasNext() || buffer.countChangedCustomers(mark) > 0;
+            }
+
+            @Override
+            public Customer loadNext() {
+                return removedDigests.hasNext()
+                        ? writer.loadForFlush(removedDigests.next())
+                        : buffer.takeChangedCustomer(mark);
+            }
+        };
     }
 
     private void startRequest(
             CheckpointJob job,
             int customerCount,
-            Iterator<Customer> customers,
+            CustomerCursor customers,
             @Nullable CustomerEraser eraser,
             Runnable afterCommit,
             Runnable onCompleted) {
-        job.startRequest(new CheckpointJob.Request(
-                customerCount, buffer.getDirtyBytes(), customers, spiller.getQueuedCount(), eraser, afterCommit, () -> {
+        job.startRequest(
+                new CheckpointJob.Request(customerCount, buffer.getDirtyBytes(), customers, eraser, afterCommit, () -> {
                     cleaningPolicy.advanceHorizon();
                     onCompleted.run();
                 }));

@@ -26,32 +26,35 @@ import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.DigestCursor;
+import io.domicile.storage.segment.index.DigestRange;
 import io.domicile.storage.segment.index.HeaderCache;
-import io.domicile.storage.segment.index.IndexBuilder;
+import io.domicile.storage.segment.index.PendingErasures;
 import io.domicile.storage.segment.index.PlacementDecoder;
 import io.domicile.storage.segment.job.DeletionRetention;
+import io.domicile.storage.segment.job.MergeCandidates;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
 final class StoreRecovery {
-    private static final int PREFETCH_COUNT = 32;
+    private static final int PREFETCH_COUNT = 128;
 
     /** The state of an opened store. */
     record Result(
             Storage storage,
-            CustomerIndex index,
-            List<Customer> customers,
             HeaderCache headerCache,
             ChangeBuffer buffer,
-            NavigableSet<Digest> unfinishedMoves,
+            MergeCandidates mergeCandidates,
             DamageTracker damage) {}
 
     /** Below the size from which a decoded record shares its array. */
@@ -62,26 +65,25 @@ final class StoreRecovery {
     private final SegmentLog log;
     private final DamageMarker damageMarker;
     private final long purgedSegmentId;
-    private final IndexBuilder index = new IndexBuilder();
+    private final CustomerIndex index;
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
-    private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
+    private final MergeCandidates mergeCandidates;
     private final DamageTracker damage;
     private final PlacementDecoder placementDecoder = new PlacementDecoder();
     private final HeaderView header = new HeaderView();
     private final ProtoReader headerReader = new ProtoReader();
-
-    /** Keeps the compiler from removing the loads of {@link #loadEntries}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    private final LongArrayList prefetchedDigestHighs = new LongArrayList();
 
     private StoreRecovery(Storage storage, DamageMarker damageMarker, long purgedSegmentId) {
         this.storage = storage;
         this.files = storage.files();
         this.log = storage.log();
-        this.headerCache = new HeaderCache(storage.settings());
-        this.buffer = new ChangeBuffer(storage.settings());
-        this.damage = new DamageTracker(storage.salvageReader(), headerCache, buffer);
+        this.index = storage.index();
+        this.headerCache = new HeaderCache(storage.settings(), index);
+        this.mergeCandidates = new MergeCandidates(storage.settings(), index);
+        this.buffer = new ChangeBuffer(storage.settings(), index);
+        this.damage = new DamageTracker(index, storage.salvageReader(), headerCache, buffer);
         this.damageMarker = damageMarker;
         this.purgedSegmentId = purgedSegmentId;
     }
@@ -89,6 +91,7 @@ final class StoreRecovery {
     static Result recoverStore(
             Disk disk,
             SegmentStoreSettings settings,
+            CustomerIndex index,
             SegmentFiles files,
             DamageMarker damageMarker,
             LongSupplier nanoClock,
@@ -109,6 +112,8 @@ final class StoreRecovery {
         DiskSpace space = new DiskSpace(disk, files, settings.segmentBytes(), nanoClock);
         Storage storage = new Storage(
                 settings,
+                index,
+                new PendingErasures(index, settings.stepCustomers()),
                 files,
                 new SalvageReader(files, disk.getBlockBytes()),
                 log,
@@ -121,19 +126,12 @@ final class StoreRecovery {
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
         recovery.openSegments(disk, slots);
         recovery.rebuildIndex(isCopy);
-        space.setCustomerCount(recovery.index.getCustomers().size());
+        space.setCustomerCount(index.getEntryCount());
         // The number of customers decides how many of the unlisted files stay as spares.
         slots.forEach(slot -> files.releaseFile(slot, settings.segmentBytes()));
         space.measureSpace();
 
-        return new Result(
-                storage,
-                recovery.index.buildIndex(),
-                recovery.index.getCustomers(),
-                recovery.headerCache,
-                recovery.buffer,
-                recovery.unfinishedMoves,
-                recovery.damage);
+        return new Result(storage, recovery.headerCache, recovery.buffer, recovery.mergeCandidates, recovery.damage);
     }
 
     /** Removes the slots of the listed segments from {@code unlistedSlots}, and zeroes the files of the others. */
@@ -164,11 +162,15 @@ final class StoreRecovery {
     private void rebuildIndex(boolean isCopy) {
         for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
             List<FooterEntry> entries = new ArrayList<>();
-            FooterEntry.Integrity integrity =
-                    storage.salvageReader().readFooter(segment, SalvageReader.Source.PAGE_CACHE, entries::add);
-            for (int fromIndex = 0; fromIndex < entries.size(); fromIndex += PREFETCH_COUNT) {
-                loadEntries(segment, entries.subList(fromIndex, Math.min(entries.size(), fromIndex + PREFETCH_COUNT)));
-            }
+            FooterEntry.Integrity integrity = storage.salvageReader()
+                    .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> {
+                        entries.add(entry);
+                        if (entries.size() == PREFETCH_COUNT) {
+                            loadEntries(segment, entries);
+                            entries.clear();
+                        }
+                    });
+            loadEntries(segment, entries);
             if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
                 damageMarker.create();
             }
@@ -186,38 +188,51 @@ final class StoreRecovery {
             }
         }
         if (damageMarker.isPresent()) {
-
-            index.getCustomers().forEach(this::inspectCustomer);
+            new DigestCursor(index, List.of(DigestRange.ALL))
+                    .forEachRemaining(digest -> inspectCustomer(index.findOrAdd(digest.high(), digest.low())));
         }
     }
 
     private void loadEntries(Segment segment, List<FooterEntry> entries) {
+        prefetchedDigestHighs.clear();
         for (FooterEntry entry : entries) {
-            prefetchSink += index.prefetchSlot(entry.getDigest().low());
+            long digestHigh = entry.getDigest().high();
+            if (prefetchedDigestHighs.isEmpty() || prefetchedDigestHighs.topLong() != digestHigh) {
+                prefetchedDigestHighs.add(digestHigh);
+            }
         }
+        index.prefetchEntries(prefetchedDigestHighs);
+        segment.entryCount += entries.size();
+        Customer customer = null;
         for (FooterEntry entry : entries) {
-            prefetchSink += index.prefetchCustomer(entry.getDigest().low());
-        }
-        for (FooterEntry entry : entries) {
-            loadEntry(segment, entry);
+            customer = loadEntry(segment, entry, customer);
         }
     }
 
-    /** Entries arrive newest first, so the first descriptor of a customer is its state and precedes its extents. */
-    private void loadEntry(Segment segment, FooterEntry entry) {
-        segment.entryCount++;
+    /**
+     * Entries arrive newest first, so the first descriptor of a customer is its state and precedes its extents.
+     *
+     * @param lastLoaded the result of the previous call, which saves most extents a lookup
+     */
+    private @Nullable Customer loadEntry(Segment segment, FooterEntry entry, @Nullable Customer lastLoaded) {
         Digest digest = entry.getDigest();
-        Customer customer = index.findOrAdd(digest.high(), digest.low());
-        if (entry.getKind() == FooterEntry.KIND_DESCRIPTOR) {
-            if (customer.descriptor == Address.NONE) {
-                loadDescriptor(customer, segment, entry);
-            }
+        boolean isDescriptor = entry.getKind() == FooterEntry.KIND_DESCRIPTOR;
+        if (isDescriptor && index.hasDescriptor(digest)) {
+            return lastLoaded;
+        }
+        Customer customer =
+                lastLoaded != null && lastLoaded.digestHigh == digest.high() && lastLoaded.digestLow == digest.low()
+                        ? lastLoaded
+                        : index.findOrAdd(digest.high(), digest.low());
+        if (isDescriptor) {
+            loadDescriptor(customer, segment, entry);
         } else if (!Runs.containsAddress(customer.extents, entry.getExtentAddress())) {
             customer.deadExtents = Runs.concatenate(customer.deadExtents, new long[] {entry.getExtentAddress()});
             if (mayAwaitErasure(customer)) {
-                buffer.queueErasure(customer);
+                storage.erasures().addCustomer(customer);
             }
         }
+        return customer;
     }
 
     private boolean mayAwaitErasure(Customer customer) {
@@ -226,8 +241,7 @@ final class StoreRecovery {
             return true;
         }
         // A purge zeroes dead extents of the present generation too, and a crash may have left those torn.
-        boolean fenced = customer.wasEverRemoved() || customer.generation != 0;
-        return fenced && log.getSegment(customer.descriptor).id >= purgedSegmentId;
+        return customer.isFenced() && log.getSegment(customer.descriptor).id >= purgedSegmentId;
     }
 
     private void loadDescriptor(Customer customer, Segment segment, FooterEntry entry) {
@@ -253,13 +267,12 @@ final class StoreRecovery {
         } else {
             damageMarker.create();
             buffer.setPending(buffer.createChanges(customer, header.getGeneration(), true));
-            buffer.queueErasure(customer);
+            buffer.queueCustomer(customer);
+            storage.erasures().addCustomer(customer);
             damage.setDamaged(customer, /* mayLackChanges= */ true);
         }
         headerCache.putHeader(customer, header);
-        if (header.hasUnfinishedMoves()) {
-            unfinishedMoves.add(descriptor.digest());
-        }
+        mergeCandidates.considerCustomer(customer);
     }
 
     /** A segment that is newer than the descriptor's has reused the slot of the one that the descriptor names. */

@@ -100,8 +100,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public void announceHeader(long digestLow) {
-        delegate.announceHeader(digestLow);
+    public void announceHeader(long digestHigh) {
+        delegate.announceHeader(digestHigh);
     }
 
     @Override
@@ -110,8 +110,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public boolean mayHaveCachedRecords(long digestLow) {
-        return delegate.mayHaveCachedRecords(digestLow);
+    public boolean mayHaveCachedRecords(long digestHigh) {
+        return delegate.mayHaveCachedRecords(digestHigh);
     }
 
     @Override

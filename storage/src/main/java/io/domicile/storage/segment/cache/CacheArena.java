@@ -17,8 +17,7 @@ final class CacheArena {
 
     private static final int MAX_BLOCK_BYTES = 32 << 10;
     private static final int MIN_BLOCK_COUNT = 4;
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
-    private static final int POPULATION_STEP_BYTES = 2 * HUGE_PAGE_BYTES;
+    private static final int POPULATION_STEP_BYTES = 2 * NativeMemory.HUGE_PAGE_BYTES;
     private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];
 
     private final ByteBuffer bytes;
@@ -47,7 +46,7 @@ final class CacheArena {
         nextPosition = lapPosition;
         blockEndPosition = lapPosition;
         int sizeBytes = tableBytes + ringLines * LINE_BYTES;
-        if (sizeBytes < HUGE_PAGE_BYTES) {
+        if (sizeBytes < NativeMemory.HUGE_PAGE_BYTES) {
             bytes = ByteBuffer.allocate(sizeBytes);
             populatedBytes = sizeBytes;
         } else {

@@ -93,12 +93,12 @@ final class EntryTable {
 
     /** Returns false if the customer has no entry, without a cache miss. */
     boolean mayHaveEntries(Customer customer) {
-        return !arena.isEvicted(customer.cacheEntries & POSITION_MASK);
+        return !arena.isEvicted(customer.getCacheEntries() & POSITION_MASK);
     }
 
     /** Copies a payload to {@code target}, and returns its length or {@link #NOT_FOUND}. */
-    int readPayload(Customer customer, Kind kind, Slice key, int keyHash, byte[] target) {
-        int offset = findEntry(customer, kind, key, keyHash);
+    int readPayload(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash, byte[] target) {
+        int offset = findEntry(digestHigh, digestLow, kind, key, keyHash);
         if (offset == NOT_FOUND) {
             return NOT_FOUND;
         }
@@ -121,15 +121,15 @@ final class EntryTable {
     }
 
     /** Returns {@link #NOT_FOUND}, or a payload's offset in {@link #getBytes} until the next entry is added or erased. */
-    int findPayload(Customer customer, Kind kind, Slice key, int keyHash) {
-        int offset = findEntry(customer, kind, key, keyHash);
+    int findPayload(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash) {
+        int offset = findEntry(digestHigh, digestLow, kind, key, keyHash);
         return offset == NOT_FOUND ? NOT_FOUND : offset + HEADER_BYTES + key.getLength();
     }
 
     /** Replaces or adds an entry within {@link #getMaxContentBytes}. If there is no space, it removes the old one. */
     void putEntry(Customer customer, Kind kind, Slice key, int keyHash, byte[] payload, int payloadBytes) {
         int lineCount = Math.ceilDiv(HEADER_BYTES + key.getLength() + payloadBytes, LINE_BYTES);
-        int offset = findEntry(customer, kind, key, keyHash);
+        int offset = findEntry(customer.digestHigh, customer.digestLow, kind, key, keyHash);
         if (offset == NOT_FOUND || bytes.getShort(offset + LINE_COUNT_OFFSET) < lineCount) {
             long position = arena.allocateLines(lineCount);
             if (position == NO_POSITION || position > POSITION_MASK) {
@@ -157,12 +157,12 @@ final class EntryTable {
 
     /** Zeroes every entry that the customer has had, unless eviction has done so. */
     void eraseEntries(Customer customer) {
-        for (long position = customer.cacheEntries & POSITION_MASK; !arena.isEvicted(position); ) {
+        for (long position = customer.getCacheEntries() & POSITION_MASK; !arena.isEvicted(position); ) {
             int offset = arena.getOffset(position);
             position = bytes.getLong(offset + PREVIOUS_OFFSET);
             arena.zeroRange(offset, bytes.getShort(offset + LINE_COUNT_OFFSET) * LINE_BYTES);
         }
-        customer.cacheEntries = NO_POSITION;
+        customer.setCacheEntries(NO_POSITION);
     }
 
     /** Takes the first step of the lookups of {@code hashes}, and returns a value that depends on its loads. */
@@ -198,14 +198,14 @@ final class EntryTable {
         return slotOffset == NOT_FOUND ? 0 : bytes.getLong(slotOffset);
     }
 
-    private int findEntry(Customer customer, Kind kind, Slice key, int keyHash) {
-        long position = readSlot(computeHash(customer.digestLow, kind, keyHash)) & POSITION_MASK;
+    private int findEntry(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash) {
+        long position = readSlot(computeHash(digestLow, kind, keyHash)) & POSITION_MASK;
         if (arena.isEvicted(position)) {
             return NOT_FOUND;
         }
         int offset = arena.getOffset(position);
-        boolean matches = bytes.getLong(offset) == customer.digestHigh
-                && bytes.getLong(offset + DIGEST_LOW_OFFSET) == customer.digestLow
+        boolean matches = bytes.getLong(offset) == digestHigh
+                && bytes.getLong(offset + DIGEST_LOW_OFFSET) == digestLow
                 && bytes.getShort(offset + KIND_OFFSET) == kind.code
                 && bytes.getShort(offset + KEY_LENGTH_OFFSET) == key.getLength();
         for (int index = 0; matches && index < key.getLength(); index++) {
@@ -224,12 +224,12 @@ final class EntryTable {
     }
 
     private void linkEntry(Customer customer, long position) {
-        if (customer.cacheEntries >>> POSITION_BITS == MAX_ENTRIES_PER_CUSTOMER || !mayHaveEntries(customer)) {
+        if (customer.getCacheEntries() >>> POSITION_BITS == MAX_ENTRIES_PER_CUSTOMER || !mayHaveEntries(customer)) {
             eraseEntries(customer);
         }
-        long entryCount = (customer.cacheEntries >>> POSITION_BITS) + 1;
-        bytes.putLong(arena.getOffset(position) + PREVIOUS_OFFSET, customer.cacheEntries & POSITION_MASK);
-        customer.cacheEntries = (entryCount << POSITION_BITS) | position;
+        long entryCount = (customer.getCacheEntries() >>> POSITION_BITS) + 1;
+        bytes.putLong(arena.getOffset(position) + PREVIOUS_OFFSET, customer.getCacheEntries() & POSITION_MASK);
+        customer.setCacheEntries((entryCount << POSITION_BITS) | position);
     }
 
     /** Replaces the slot with the same tag, so that a lookup needs only the first, or else the oldest slot. */

@@ -52,8 +52,8 @@ public final class KeyFilters {
         bytes = table.getBytes();
     }
 
-    public Result testKey(Customer customer, int keyHash) {
-        int filterOffset = findFilter(customer);
+    public Result testKey(long digestHigh, long digestLow, int keyHash) {
+        int filterOffset = findFilter(digestHigh, digestLow);
         if (filterOffset == EntryTable.NOT_FOUND) {
             return Result.NO_FILTER;
         }
@@ -98,7 +98,7 @@ public final class KeyFilters {
             extent.copyFilter(output.putInt(extent.getFilterBytes()));
         }
         table.putEntry(customer, Kind.KEY_FILTER, emptyKey, 0, payload, payload.length);
-        int filterOffset = findFilter(customer);
+        int filterOffset = findFilter(customer.digestHigh, customer.digestLow);
         for (int index = 0; filterOffset != EntryTable.NOT_FOUND && index < unsavedKeyHashes.size(); index++) {
             setBits(filterOffset, unsavedKeyHashes.getInt(index));
         }
@@ -106,14 +106,14 @@ public final class KeyFilters {
 
     /** Removes a filter that has too many keys, so that the next lookup builds a more selective one. */
     void addKey(Customer customer, int keyHash) {
-        int filterOffset = findFilter(customer);
+        int filterOffset = findFilter(customer.digestHigh, customer.digestLow);
         if (filterOffset != EntryTable.NOT_FOUND && setBits(filterOffset, keyHash) < 0) {
             table.removeEntry(customer, Kind.KEY_FILTER, 0);
         }
     }
 
-    private int findFilter(Customer customer) {
-        return table.findPayload(customer, Kind.KEY_FILTER, emptyKey, 0);
+    private int findFilter(long digestHigh, long digestLow) {
+        return table.findPayload(digestHigh, digestLow, Kind.KEY_FILTER, emptyKey, 0);
     }
 
     /** Returns the number of keys that can still be added. */

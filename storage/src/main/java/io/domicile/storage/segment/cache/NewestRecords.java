@@ -43,11 +43,11 @@ public final class NewestRecords {
     }
 
     /** Starts a scan, for which {@link #readNext} yields the cached records. */
-    public void beginScan(Customer customer, Slice prefix) {
+    public void beginScan(long digestHigh, long digestLow, Slice prefix) {
         lastRecordOffset = 0;
         hasOverflowed = PREFIX_OFFSET + prefix.getLength() > payload.length;
         readOffset = PREFIX_OFFSET + prefix.getLength();
-        if (!tryLoadPayload(customer) || getFirstRecordOffset() != readOffset || !hasPrefix(prefix)) {
+        if (!tryLoadPayload(digestHigh, digestLow) || getFirstRecordOffset() != readOffset || !hasPrefix(prefix)) {
             payloadBytes = readOffset;
             Bytes.putInt(payload, COMPLETE_OFFSET, 0);
         }
@@ -115,7 +115,7 @@ public final class NewestRecords {
         Slice key = mutation.getKey();
         boolean mayHavePrefix =
                 customer.getScannedPrefixTag() == selectTag(key) || customer.getScannedPrefixTag() == ANY_TAG;
-        if (!mayHavePrefix || !tryLoadPayload(customer) || !hasPrefix(key)) {
+        if (!mayHavePrefix || !tryLoadPayload(customer.digestHigh, customer.digestLow) || !hasPrefix(key)) {
             return;
         }
         int firstOffset = getFirstRecordOffset();
@@ -149,8 +149,8 @@ public final class NewestRecords {
         }
     }
 
-    private boolean tryLoadPayload(Customer customer) {
-        payloadBytes = table.readPayload(customer, Kind.NEWEST_RECORDS, emptyKey, 0, payload);
+    private boolean tryLoadPayload(long digestHigh, long digestLow) {
+        payloadBytes = table.readPayload(digestHigh, digestLow, Kind.NEWEST_RECORDS, emptyKey, 0, payload);
         return payloadBytes != EntryTable.NOT_FOUND;
     }
 

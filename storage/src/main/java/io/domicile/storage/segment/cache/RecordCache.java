@@ -76,9 +76,9 @@ public final class RecordCache implements AutoCloseable {
     }
 
     /** Points {@code target} at the cached record or deletion until the next call, or returns false. */
-    public boolean readRecord(Customer customer, Slice key, int keyHash, RecordView target) {
+    public boolean readRecord(long digestHigh, long digestLow, Slice key, int keyHash, RecordView target) {
         int payloadBytes = isCacheable(key)
-                ? table.readPayload(customer, Kind.RECORD, key, keyHash, payload)
+                ? table.readPayload(digestHigh, digestLow, Kind.RECORD, key, keyHash, payload)
                 : EntryTable.NOT_FOUND;
         if (payloadBytes == EntryTable.NOT_FOUND) {
             return false;
@@ -122,7 +122,9 @@ public final class RecordCache implements AutoCloseable {
         Slice key = mutation.getKey();
         int keyHash = hashKey(key);
         keyFilters.addKey(customer, keyHash);
-        if (isCacheable(key) && table.findPayload(customer, Kind.RECORD, key, keyHash) != EntryTable.NOT_FOUND) {
+        if (isCacheable(key)
+                && table.findPayload(customer.digestHigh, customer.digestLow, Kind.RECORD, key, keyHash)
+                        != EntryTable.NOT_FOUND) {
             putRecord(customer, mutation, keyHash);
         }
         newestRecords.applyMutation(customer, mutation);

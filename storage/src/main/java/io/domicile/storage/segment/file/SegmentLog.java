@@ -76,6 +76,10 @@ public final class SegmentLog {
         return segments.get(Address.getSlot(address));
     }
 
+    public @Nullable Segment findOldestSegment() {
+        return segments.isEmpty() ? null : segments.get(segments.firstIntKey());
+    }
+
     public boolean containsSegment(Segment segment) {
         return segment.equals(segments.get(segment.slot));
     }

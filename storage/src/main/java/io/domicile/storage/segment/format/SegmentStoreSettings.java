@@ -47,6 +47,16 @@ public record SegmentStoreSettings(
         return Math.clamp(4L * blockBytes, 128, 4096);
     }
 
+    /** Returns the size of a page of the customer index. Small segments give a store a small index. */
+    public int getIndexPageBytes() {
+        return Math.clamp(Integer.highestOneBit(segmentBytes) / 256, 256, 64 << 10);
+    }
+
+    /** Returns how many customers the shard's thread may load to plan one step. */
+    public long getStepVisitCount() {
+        return 2L * stepCustomers;
+    }
+
     public SegmentStoreSettings withCacheBytes(long newCacheBytes, int newRecordCacheBytes) {
         return new SegmentStoreSettings(
                 segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes, newRecordCacheBytes);

@@ -3,6 +3,7 @@ package io.domicile.storage.segment.index;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
@@ -11,8 +12,8 @@ import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.memtable.ChangeSorter;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.MergingCursor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds, on the shard's thread, what awaits the next checkpoint and the next purge. A small change is appended to
+ * Holds, on the shard's thread, the changes that await a checkpoint. A small change is appended to
  * the {@link ChangeRing}. It is sorted into its customer's {@link Changes} only if a scan needs it or many have
  * accumulated, and otherwise by the step that writes it.
  */
@@ -41,6 +42,7 @@ public final class ChangeBuffer {
     /** A point in the order of changes. */
     public record Mark(long queuedCustomerCount, long ringPosition) {}
 
+    private final CustomerIndex customerIndex;
     private final int maxPageBytes;
     private final ChangeRing ring;
     private final ChangeSorter sorter;
@@ -50,10 +52,10 @@ public final class ChangeBuffer {
 
     private final Memtable stepMemtable;
 
-    /** The customers in the order of their first change. A purge may have written their changes since. */
+    /** The pinned customers in the order of their first change. A purge may have written their changes since. */
     private final Queue<Customer> changedCustomers = new ArrayDeque<>();
 
-    private List<Customer> customersToErase = new ArrayList<>();
+    private final LongArrayList prefetchedDigestHighs = new LongArrayList();
     private long dequeuedCustomerCount;
     private long dirtyBytes;
 
@@ -61,7 +63,8 @@ public final class ChangeBuffer {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    public ChangeBuffer(SegmentStoreSettings settings) {
+    public ChangeBuffer(SegmentStoreSettings settings, CustomerIndex customerIndex) {
+        this.customerIndex = customerIndex;
         maxPageBytes = settings.getPageBytes();
         ring = new ChangeRing(SLAB_PAGES * maxPageBytes);
         sorter = new ChangeSorter(ring);
@@ -77,9 +80,12 @@ public final class ChangeBuffer {
         return new Memtable(maxPageBytes);
     }
 
-    /** Replaces the customer's pending changes. The caller abandons a {@link Customer#pending} that it replaces. */
+    /**
+     * Replaces the customer's pending changes. The caller abandons a {@link Customer#pending} that it replaces, and either
+     * flushes the customer or calls {@link #queueCustomer}.
+     */
     public void setPending(Changes changes) {
-        markChanged(changes.customer);
+        chargeOverhead(changes.customer);
         eraseUnsortedNodes(changes.customer);
         changes.customer.changedKeyFilter = FULL_KEY_FILTER;
         dirtyBytes -= changes.customer.pending == null ? 0 : changes.customer.pending.placementBytes;
@@ -87,11 +93,11 @@ public final class ChangeBuffer {
     }
 
     /** Counts the moves and receipts of a customer that has pending changes as a part of those. */
-    public void chargePlacement(Customer customer) {
-        if (customer.placement != null && customer.placement.getMovesCount() > 0) {
+    public void chargePlacement(Customer customer, Placement placement) {
+        if (placement.getMovesCount() > 0) {
             Changes changes = getOrCreatePending(customer);
             dirtyBytes -= changes.placementBytes;
-            changes.placementBytes = customer.placement.getSerializedSize();
+            changes.placementBytes = placement.getSerializedSize();
             dirtyBytes += changes.placementBytes;
         }
     }
@@ -170,7 +176,7 @@ public final class ChangeBuffer {
     /** Returns whether the customer's records are its runs plus a few mutations in memory. */
     public boolean hasFewChanges(Customer customer) {
         Changes pending = customer.pending;
-        return customer.isPresent()
+        return customerIndex.isVisible(customer)
                 && customer.flushing == null
                 && (pending == null || (!pending.cleared && !pending.hasSpilled()))
                 && customer.getUnsortedBytes() + (pending == null ? 0 : pending.memtable.getEncodedBytes())
@@ -286,39 +292,25 @@ public final class ChangeBuffer {
         ring.releaseNodes(mark.ringPosition);
     }
 
-    /** Returns the customers of {@link #countChangedCustomers}, and removes each from the queue as the iterator advances. */
-    public Iterator<Customer> drainChangedCustomers(Mark mark) {
-        return new Iterator<>() {
-            private int remainingCount = countChangedCustomers(mark);
-
-            @Override
-            public boolean hasNext() {
-                return remainingCount > 0;
-            }
-
-            @Override
-            public Customer next() {
-                if (remainingCount-- % PREFETCH_COUNT == 0) {
-                    prefetchChangedCustomers();
-                }
-                return takeChangedCustomer();
-            }
-        };
-    }
-
-    /** Makes the next purge erase the customer's dead extents. */
-    public void queueErasure(Customer customer) {
-        if (!customer.isErasureQueued()) {
-            customer.setErasureQueued(true);
-            customersToErase.add(customer);
+    /** Removes and returns the first of the customers of {@link #countChangedCustomers}. */
+    public Customer takeChangedCustomer(Mark mark) {
+        if (countChangedCustomers(mark) % PREFETCH_COUNT == 0) {
+            prefetchChangedCustomers();
         }
+        Customer customer = changedCustomers.remove();
+        dequeuedCustomerCount++;
+        customer.setChangeQueued(false);
+        customerIndex.removePin(customer);
+        return customer;
     }
 
-    public List<Customer> takeCustomersToErase() {
-        List<Customer> customers = customersToErase;
-        customersToErase = new ArrayList<>();
-        customers.forEach(customer -> customer.setErasureQueued(false));
-        return customers;
+    /** Makes the checkpoint of the next mark write the customer's pending changes. */
+    public void queueCustomer(Customer customer) {
+        if (!customer.isChangeQueued()) {
+            customer.setChangeQueued(true);
+            customer.addPin();
+            changedCustomers.add(customer);
+        }
     }
 
     /** Returns the size of the changes that a checkpoint has yet to write. */
@@ -336,12 +328,13 @@ public final class ChangeBuffer {
     }
 
     private void markChanged(Customer customer) {
+        chargeOverhead(customer);
+        queueCustomer(customer);
+    }
+
+    private void chargeOverhead(Customer customer) {
         if (!customer.hasPendingChanges()) {
             dirtyBytes += CHANGES_OVERHEAD_BYTES;
-        }
-        if (!customer.isChangeQueued()) {
-            customer.setChangeQueued(true);
-            changedCustomers.add(customer);
         }
     }
 
@@ -352,17 +345,14 @@ public final class ChangeBuffer {
             sum += customers.next().prefetchFields();
         }
         customers = changedCustomers.iterator();
+        prefetchedDigestHighs.clear();
         for (int count = 0; count < PREFETCH_COUNT; count++) {
-            sum += customers.next().extents.length;
+            Customer customer = customers.next();
+            sum += customer.extents.length;
+            prefetchedDigestHighs.add(customer.digestHigh);
         }
+        customerIndex.prefetchEntries(prefetchedDigestHighs);
         prefetchSink = sum;
-    }
-
-    private Customer takeChangedCustomer() {
-        Customer customer = changedCustomers.remove();
-        dequeuedCustomerCount++;
-        customer.setChangeQueued(false);
-        return customer;
     }
 
     /** A shift uses the lowest six bits of its distance. */

@@ -1,19 +1,18 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.Placement;
-import io.domicile.protocol.wire.Work;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
+import io.domicile.storage.segment.table.Entries;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index entry of one customer. Its records are in three layers, from newest to oldest: {@link #pending},
+ * A loaded entry of the {@link CustomerIndex}. Its records are in three layers, from newest to oldest: {@link #pending},
  * {@link #flushing} and {@link #extents}. The {@link ChangeBuffer} completes the first two before a read.
  */
 public final class Customer {
@@ -22,33 +21,26 @@ public final class Customer {
     private static final int PRESENT = 1;
     private static final int DAMAGED = 1 << 1;
     private static final int EVER_REMOVED = 1 << 2;
-    private static final int UNFINISHED_MOVES = 1 << 3;
-    private static final int PLACEMENT = 1 << 4;
-    private static final int DELETED_RANGES = 1 << 5;
-    private static final int CHANGE_QUEUED = 1 << 6;
-    private static final int ERASURE_QUEUED = 1 << 7;
+    private static final int DELETED_RANGES = 1 << 3;
+    private static final int CHANGE_QUEUED = 1 << 4;
     private static final int TAG_SHIFT = 8;
     private static final int UNSORTED_SHIFT = 14;
 
     public final long digestHigh;
     public final long digestLow;
 
+    /** These three are copies from the header in the entry. */
     public long sequence;
+
     public int generation;
 
-    long version;
-    public long watermarkMillis;
-    long latestRequestMillis;
-    long requestOffsetMillis;
-    long clockReading;
-    long commitTime;
+    /** See {@link HeaderCache}. */
+    int attributes;
 
-    @Nullable
-    Work work;
+    /** The reference of the entry, or {@link Entries#NONE} once this object is unloaded. */
+    int entry;
 
-    /** That of the newest header while the {@link HeaderCache} keeps it. Stale unless {@link #isPresent}. */
-    @Nullable
-    Placement placement;
+    boolean isUnloadQueued;
 
     /** The customer's newest node in the {@link ChangeRing}. Its list continues with nodes that were written already. */
     long lastChangePosition = ChangeRing.NO_POSITION;
@@ -66,21 +58,60 @@ public final class Customer {
 
     public long[] extents = Runs.EMPTY;
 
-    /** Superseded extents whose bytes may still be on disk. Only steps use it. */
+    /** Superseded extents whose bytes may still be on disk. While a step has the customer, only that step uses it. */
     public long[] deadExtents = Runs.EMPTY;
 
-    /** The length and the head of the list of the customer's entries in the record cache. */
-    public long cacheEntries;
+    /** The flags, the prefix tag and the unsorted bytes. Only the shard's thread writes it. */
+    int flags;
 
-    /** The flags, the prefix tag and the unsorted bytes, which keeps the object small. Only the shard's thread writes it. */
-    private int state;
-
+    private long cacheEntries;
+    private int pinCount;
     private float shadowedBytes;
     private float roundedFloorSequence;
 
-    Customer(long digestHigh, long digestLow) {
+    Customer(long digestHigh, long digestLow, int entry) {
         this.digestHigh = digestHigh;
         this.digestLow = digestLow;
+        this.entry = entry;
+    }
+
+    /** Keeps the customer loaded until {@link CustomerIndex#removePin}. */
+    public void addPin() {
+        checkLoaded();
+        pinCount++;
+    }
+
+    void removePin() {
+        checkPinned();
+        pinCount--;
+    }
+
+    boolean isPinned() {
+        return pinCount > 0;
+    }
+
+    /** A step may call it, since the pin of its job precedes the step and outlasts it. */
+    public void checkPinned() {
+        if (!isPinned()) {
+            throw new IllegalStateException("Customer " + getDigest() + " is not pinned");
+        }
+    }
+
+    /** A change of an unloaded object would be lost. */
+    void checkLoaded() {
+        if (entry == Entries.NONE) {
+            throw new IllegalStateException("Customer " + getDigest() + " is used after its unloading");
+        }
+    }
+
+    /** Returns the length and the head of the list of the customer's entries in the record cache. */
+    public long getCacheEntries() {
+        return cacheEntries;
+    }
+
+    public void setCacheEntries(long cacheEntries) {
+        checkLoaded();
+        this.cacheEntries = cacheEntries;
     }
 
     public Digest getDigest() {
@@ -89,15 +120,15 @@ public final class Customer {
 
     /** False if the customer has no header: the entry then only tracks extents. */
     public boolean isPresent() {
-        return (state & PRESENT) != 0;
+        return (flags & PRESENT) != 0;
     }
 
-    public void setPresent(boolean value) {
+    void setPresent(boolean value) {
         setBits(PRESENT, value ? PRESENT : 0);
     }
 
     public boolean isDamaged() {
-        return (state & DAMAGED) != 0;
+        return (flags & DAMAGED) != 0;
     }
 
     void setDamaged(boolean value) {
@@ -106,31 +137,20 @@ public final class Customer {
 
     /** Generations restart after a removal, so they do not tell which dead extents must be erased. */
     public boolean wasEverRemoved() {
-        return (state & EVER_REMOVED) != 0;
+        return (flags & EVER_REMOVED) != 0;
     }
 
     public void setEverRemoved(boolean value) {
         setBits(EVER_REMOVED, value ? EVER_REMOVED : 0);
     }
 
-    public boolean hasUnfinishedMoves() {
-        return (state & UNFINISHED_MOVES) != 0;
-    }
-
-    void setHasUnfinishedMoves(boolean value) {
-        setBits(UNFINISHED_MOVES, value ? UNFINISHED_MOVES : 0);
-    }
-
-    boolean hasPlacement() {
-        return (state & PLACEMENT) != 0;
-    }
-
-    void setHasPlacement(boolean value) {
-        setBits(PLACEMENT, value ? PLACEMENT : 0);
+    /** Returns whether a removal or a new generation may have left extents that a purge must erase. */
+    public boolean isFenced() {
+        return wasEverRemoved() || generation != 0;
     }
 
     boolean hasDeletedRanges() {
-        return (state & DELETED_RANGES) != 0;
+        return (flags & DELETED_RANGES) != 0;
     }
 
     void setHasDeletedRanges(boolean value) {
@@ -138,24 +158,16 @@ public final class Customer {
     }
 
     boolean isChangeQueued() {
-        return (state & CHANGE_QUEUED) != 0;
+        return (flags & CHANGE_QUEUED) != 0;
     }
 
     void setChangeQueued(boolean value) {
         setBits(CHANGE_QUEUED, value ? CHANGE_QUEUED : 0);
     }
 
-    boolean isErasureQueued() {
-        return (state & ERASURE_QUEUED) != 0;
-    }
-
-    void setErasureQueued(boolean value) {
-        setBits(ERASURE_QUEUED, value ? ERASURE_QUEUED : 0);
-    }
-
     /** Returns a value derived from the prefix whose newest records are cached, so that most keys need no lookup there. */
     public int getScannedPrefixTag() {
-        return (state >>> TAG_SHIFT) & MAX_PREFIX_TAG;
+        return (flags >>> TAG_SHIFT) & MAX_PREFIX_TAG;
     }
 
     public void setScannedPrefixTag(int tag) {
@@ -164,7 +176,7 @@ public final class Customer {
 
     /** Returns the size of the nodes that are newer than {@link #pending}. */
     int getUnsortedBytes() {
-        return state >>> UNSORTED_SHIFT;
+        return flags >>> UNSORTED_SHIFT;
     }
 
     void setUnsortedBytes(int byteCount) {
@@ -193,12 +205,13 @@ public final class Customer {
     }
 
     private void setBits(int mask, int bits) {
-        state = (state & ~mask) | (bits & mask);
+        checkLoaded();
+        flags = (flags & ~mask) | (bits & mask);
     }
 
     /** Loads a field from each cache line of the object. The JVM orders fields by size, and references last. */
     long prefetchFields() {
-        return generation + digestHigh + clockReading + descriptor + state + (flushing == null ? 0 : 1);
+        return generation + digestHigh + descriptor + pinCount + (flushing == null ? 0 : 1);
     }
 
     public boolean hasPendingChanges() {

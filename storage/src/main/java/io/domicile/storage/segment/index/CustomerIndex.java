@@ -1,203 +1,299 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.storage.RecordStore.IndexEntry;
+import io.domicile.storage.disk.WorkQueue;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.table.DigestTable;
+import io.domicile.storage.segment.table.Entries;
+import io.domicile.storage.segment.table.PageMemory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.function.Predicate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The customers in digest order, as a B+ tree of two levels. Unlike a hash table it supports range listing and never
- * pauses to rehash, and it costs about 14 bytes per customer. A {@link LookupCache} spares most lookups the search.
+ * The customers in digest order, as packed entries outside the heap. Reads of headers and listings use the entries directly.
+ * All other work <em>loads</em> a {@link Customer}, which is the only object of its digest until it is unloaded again. Only the
+ * shard's thread calls this class, so other threads see only those objects.
+ *
+ * <p>Any call that loads or unpins a customer may unload another one. So whoever keeps a customer beyond such a call, or hands it
+ * to another thread, pins it. Pending changes count as a pin.
+ *
+ * <p>A customer is <em>visible</em> if it is present, and no {@link #removeRange} has covered it.
  */
-public final class CustomerIndex {
-    private static final int LEAF_CAPACITY = 256;
-    private static final int LOADED_LEAF_SIZE = LEAF_CAPACITY * 7 / 8;
-    private static final int INITIAL_CAPACITY = 8;
-    private static final int CACHE_SLOTS_PER_LEAF = 4 * LEAF_CAPACITY;
-    private static final int MAX_CACHE_SLOTS = 1 << 20;
+public final class CustomerIndex implements AutoCloseable {
+    /** Exceeds a batch of changes, and is small enough that the entries are still in the CPU cache at their unloading. */
+    private static final int MAX_IDLE_CUSTOMERS = 256;
 
-    /** Sorted customers, with a copy of each digest's first 32 bits so that a search touches one array. */
-    private static final class Node {
-        int[] prefixes = new int[INITIAL_CAPACITY];
-        Customer[] customers = new Customer[INITIAL_CAPACITY];
-        int size;
+    private static final int UNLOAD_DIVISOR = 8;
 
-        /** Returns the number of customers whose digest is at most the given one. */
-        int countAtMost(long high, long low) {
-            int prefix = getPrefix(high);
-            int fromIndex = 0;
-            int toIndex = size;
-            while (fromIndex < toIndex) {
-                int middle = (fromIndex + toIndex) >>> 1;
-                int order = prefixes[middle] != prefix
-                        ? Integer.compareUnsigned(prefixes[middle], prefix)
-                        : compareDigest(customers[middle], high, low);
-                if (order <= 0) {
-                    fromIndex = middle + 1;
-                } else {
-                    toIndex = middle;
-                }
-            }
-            return fromIndex;
-        }
+    /** A customer with more stays loaded, since each load would copy them. That takes about 10 bytes per extent. */
+    private static final int MAX_UNLOADED_EXTENTS = 64;
 
-        boolean matchesAt(int index, long high, long low) {
-            return index >= 0 && prefixes[index] == getPrefix(high) && compareDigest(customers[index], high, low) == 0;
-        }
+    private static final int PREFETCH_COUNT = 64;
 
-        void insertAt(int index, Customer customer) {
-            if (size == prefixes.length) {
-                prefixes = Arrays.copyOf(prefixes, 2 * size);
-                customers = Arrays.copyOf(customers, 2 * size);
-            }
-            System.arraycopy(prefixes, index, prefixes, index + 1, size - index);
-            System.arraycopy(customers, index, customers, index + 1, size - index);
-            prefixes[index] = getPrefix(customer.digestHigh);
-            customers[index] = customer;
-            size++;
-        }
+    private final PageMemory memory;
+    private final DigestTable table;
+    private final Entries entries;
+    private final EntryCodec codec;
+    private final HandleTable<Customer> loadedCustomers = new HandleTable<>();
+    private final int[] prefetchedHandles = new int[PREFETCH_COUNT];
+    private final @Nullable Customer[] prefetchedCustomers = new Customer[PREFETCH_COUNT];
+    private final List<Customer> unloadBatch = new ArrayList<>();
+    private final LongArrayList unloadDigestHighs = new LongArrayList();
+
+    /** The candidates for unloading, oldest first. */
+    private final ArrayDeque<Customer> idleCustomers = new ArrayDeque<>();
+
+    private final int maxIdleCount;
+    private int loadedCount;
+
+    public CustomerIndex(SegmentStoreSettings settings) {
+        memory = new PageMemory(settings.getIndexPageBytes());
+        table = new DigestTable(memory, this::updateReference);
+        entries = table.getEntries();
+        codec = new EntryCodec(memory, entries);
+        maxIdleCount = Math.min(settings.stepCustomers(), MAX_IDLE_CUSTOMERS);
     }
 
-    /** The first customer of each leaf except the first leaf. */
-    private final Node separators = new Node();
-
-    private Node[] leaves;
-    private int entryCount;
-
-    /** Entries never leave the index, so neither of these two needs invalidation. */
-    private LookupCache cache;
-
-    /** The calls of one request look up the same customer. */
-    private @Nullable Customer lastCustomer;
-
-    /** {@code highs} has the high half of each digest of {@code sortedCustomers}. */
-    CustomerIndex(Customer[] sortedCustomers, long[] highs) {
-        entryCount = highs.length;
-        int leafCount = Math.max(1, Math.ceilDiv(highs.length, LOADED_LEAF_SIZE));
-        leaves = new Node[Integer.highestOneBit(2 * leafCount - 1)];
-        for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
-            int fromIndex = leafIndex * LOADED_LEAF_SIZE;
-            Node leaf = new Node();
-            leaf.size = Math.min(LOADED_LEAF_SIZE, highs.length - fromIndex);
-            leaf.prefixes = new int[LEAF_CAPACITY];
-            for (int index = 0; index < leaf.size; index++) {
-                leaf.prefixes[index] = getPrefix(highs[fromIndex + index]);
-            }
-            leaf.customers = Arrays.copyOfRange(sortedCustomers, fromIndex, fromIndex + LEAF_CAPACITY);
-            leaves[leafIndex] = leaf;
-            if (leafIndex > 0) {
-                separators.insertAt(leafIndex - 1, leaf.customers[0]);
-            }
-        }
-        cache = new LookupCache(
-                Math.clamp((long) CACHE_SLOTS_PER_LEAF * (leaves.length / 2), LookupCache.WAY_COUNT, MAX_CACHE_SLOTS));
+    /** Lets the thread of {@code queue} touch new memory before the shard does. */
+    public void setPopulationQueue(WorkQueue queue) {
+        memory.setPopulationQueue(queue);
     }
 
-    /** Counts removed customers too. */
+    /** Counts removed customers too, until the cleaner has dropped their descriptors. */
     public int getEntryCount() {
-        return entryCount;
+        return table.getEntryCount();
+    }
+
+    public int getVisibleCount() {
+        return table.getVisibleCount();
+    }
+
+    public int getLoadedCount() {
+        return loadedCount;
+    }
+
+    public long getMemoryBytes() {
+        return memory.getAllocatedBytes();
+    }
+
+    public boolean isVisible(long digestHigh, long digestLow) {
+        return table.findVisibleEntry(digestHigh, digestLow) != Entries.NONE;
+    }
+
+    public boolean isVisible(Customer customer) {
+        return isVisible(customer.digestHigh, customer.digestLow);
+    }
+
+    /** Loads no customer. */
+    public boolean hasDescriptor(Digest digest) {
+        int entry = table.findEntry(digest.high(), digest.low());
+        return entry != Entries.NONE
+                && (entries.isLoaded(entry) ? getLoaded(entry).descriptor != Address.NONE : codec.hasDescriptor(entry));
     }
 
     public @Nullable Customer find(Digest digest) {
-        return find(digest.high(), digest.low());
+        return loadIfFound(table.findEntry(digest.high(), digest.low()));
     }
 
-    public @Nullable Customer find(long digestHigh, long digestLow) {
-        Customer customer = lastCustomer;
-        if (customer == null || customer.digestLow != digestLow || customer.digestHigh != digestHigh) {
-            customer = cache.findCustomer(digestHigh, digestLow);
-            customer = customer != null ? customer : searchTree(digestHigh, digestLow);
-            lastCustomer = customer;
-        }
-        return customer;
+    public @Nullable Customer findVisible(Digest digest) {
+        return findVisible(digest.high(), digest.low());
     }
 
-    public Customer findOrAdd(Digest digest) {
-        return findOrAdd(digest.high(), digest.low());
+    public @Nullable Customer findVisible(long digestHigh, long digestLow) {
+        return loadIfFound(table.findVisibleEntry(digestHigh, digestLow));
     }
 
+    /** Returns the customer that probably has the digest, for use as a hint. */
+    public @Nullable Customer guessCustomer(long digestHigh) {
+        return loadIfFound(table.guessEntry(digestHigh));
+    }
+
+    /** A new customer leaves the index again if it is still empty at its unloading. */
     public Customer findOrAdd(long digestHigh, long digestLow) {
-        Customer customer = find(digestHigh, digestLow);
-        return customer != null ? customer : addCustomer(new Digest(digestHigh, digestLow));
-    }
-
-    /** Loads the entries into the CPU cache, and returns a value that depends on the loads. */
-    public long prefetchCustomers(LongArrayList digestLows) {
-        return cache.prefetchCustomers(digestLows.elements(), digestLows.size());
-    }
-
-    /** Returns the entry that probably has the digest, for use as a hint. */
-    public @Nullable Customer guessCustomer(long digestLow) {
-        return cache.guessCustomer(digestLow);
-    }
-
-    private @Nullable Customer searchTree(long digestHigh, long digestLow) {
-        Node leaf = leaves[separators.countAtMost(digestHigh, digestLow)];
-        int index = leaf.countAtMost(digestHigh, digestLow) - 1;
-        if (!leaf.matchesAt(index, digestHigh, digestLow)) {
-            return null;
+        int entry = table.findEntry(digestHigh, digestLow);
+        if (entry == Entries.NONE) {
+            entry = table.addEntry(digestHigh, digestLow, codec.estimatePayloadBytes());
+            codec.clearPayload(entry);
         }
-        cache.offerCustomer(leaf.customers[index]);
-        return leaf.customers[index];
+        return loadCustomer(entry);
     }
 
-    private Customer addCustomer(Digest digest) {
-        int leafIndex = separators.countAtMost(digest.high(), digest.low());
-        Node leaf = leaves[leafIndex];
-        int index = leaf.countAtMost(digest.high(), digest.low());
-        Customer customer = new Customer(digest.high(), digest.low());
-        leaf.insertAt(index, customer);
-        entryCount++;
-        if (leaf.size == LEAF_CAPACITY) {
-            splitLeaf(leafIndex);
-        }
-        return customer;
+    /** Reverts one {@link Customer#addPin}. */
+    public void removePin(Customer customer) {
+        customer.removePin();
+        queueIfIdle(customer);
     }
 
-    /** Visits the customers from {@code first} inclusive until {@code visitor} returns false. */
-    public void visitFrom(Digest first, Predicate<Customer> visitor) {
-        int leafIndex = separators.countAtMost(first.high(), first.low());
-        int index = leaves[leafIndex].countAtMost(first.high(), first.low());
-        if (leaves[leafIndex].matchesAt(index - 1, first.high(), first.low())) {
-            index--;
+    /** Makes the customers in {@code range} invisible. Each stays present until a caller of {@link #takeRemoval} removes it. */
+    public void removeRange(DigestRange range) {
+        table.removeRange(range.first(), range.last());
+    }
+
+    /** Returns whether {@link #removeRange} has covered the customer since the last call. */
+    public boolean takeRemoval(Customer customer) {
+        return table.takeRemoval(customer.entry);
+    }
+
+    public List<IndexEntry> listVisibleCustomers(Digest first, Digest last, int limit) {
+        List<IndexEntry> listed = new ArrayList<>();
+        if (limit > 0) {
+            table.visitVisibleEntries(first, last, entry -> {
+                listed.add(new IndexEntry(entries.getDigest(entry), codec.readSequence(entry)));
+                return listed.size() < limit;
+            });
         }
-        for (; leafIndex <= separators.size; leafIndex++) {
-            for (; index < leaves[leafIndex].size; index++) {
-                if (!visitor.test(leaves[leafIndex].customers[index])) {
-                    return;
+        return listed;
+    }
+
+    /** Lists the first digests of {@code range}, whether they are visible or not. {@code limit} is positive. */
+    List<Digest> listDigests(DigestRange range, int limit) {
+        List<Digest> digests = new ArrayList<>();
+        table.visitEntries(range.first(), range.last(), entry -> {
+            digests.add(entries.getDigest(entry));
+            return digests.size() < limit;
+        });
+        return digests;
+    }
+
+    /** Loads the entries into the CPU cache. */
+    public void prefetchEntries(LongArrayList digestHighs) {
+        table.prefetchEntries(digestHighs.elements(), digestHighs.size());
+    }
+
+    /** Also covers the objects of the loaded customers, and returns a value that depends on those. */
+    public long prefetchCustomers(LongArrayList digestHighs) {
+        prefetchEntries(digestHighs);
+        long sum = 0;
+        for (int position = 0; position < digestHighs.size(); ) {
+            int count = 0;
+            for (; position < digestHighs.size() && count < PREFETCH_COUNT; position++) {
+                int entry = table.guessEntry(digestHighs.getLong(position));
+                if (entry != Entries.NONE && entries.isLoaded(entry)) {
+                    prefetchedHandles[count++] = codec.readHandle(entry);
                 }
             }
-            index = 0;
-        }
-    }
-
-    private static int getPrefix(long digestHigh) {
-        return (int) (digestHigh >>> Integer.SIZE);
-    }
-
-    private static int compareDigest(Customer customer, long high, long low) {
-        return customer.digestHigh != high
-                ? Long.compareUnsigned(customer.digestHigh, high)
-                : Long.compareUnsigned(customer.digestLow, low);
-    }
-
-    private void splitLeaf(int leafIndex) {
-        Node left = leaves[leafIndex];
-        Node right = new Node();
-        left.size = LEAF_CAPACITY / 2;
-        right.size = LEAF_CAPACITY - left.size;
-        right.prefixes = Arrays.copyOfRange(left.prefixes, left.size, left.size + LEAF_CAPACITY);
-        right.customers = Arrays.copyOfRange(left.customers, left.size, left.size + LEAF_CAPACITY);
-        int leafCount = separators.size + 1;
-        if (leafCount == leaves.length) {
-            leaves = Arrays.copyOf(leaves, 2 * leafCount);
-            if (cache.getCapacity() < MAX_CACHE_SLOTS) {
-                cache = new LookupCache(CACHE_SLOTS_PER_LEAF * leafCount);
+            for (int index = 0; index < count; index++) {
+                prefetchedCustomers[index] = loadedCustomers.findObject(prefetchedHandles[index]);
+            }
+            for (int index = 0; index < count; index++) {
+                Customer customer = prefetchedCustomers[index];
+                sum += customer == null ? 0 : customer.prefetchFields();
             }
         }
-        System.arraycopy(leaves, leafIndex + 1, leaves, leafIndex + 2, leafCount - leafIndex - 1);
-        leaves[leafIndex + 1] = right;
-        separators.insertAt(leafIndex, right.customers[0]);
+        return sum;
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    @Nullable
+    Customer findLoaded(Digest digest) {
+        int entry = table.findEntry(digest.high(), digest.low());
+        return entry != Entries.NONE && entries.isLoaded(entry) ? getLoaded(entry) : null;
+    }
+
+    /** Copies the numbers of a visible customer's header, and returns its {@link Customer#attributes}. Otherwise it returns -1. */
+    int readVisibleHeader(long digestHigh, long digestLow, HeaderView target) {
+        int entry = table.findVisibleEntry(digestHigh, digestLow);
+        return entry == Entries.NONE ? -1 : codec.readHeader(entry, target);
+    }
+
+    /** Copies the numbers of the header. */
+    void readHeader(Customer customer, HeaderView target) {
+        customer.checkLoaded();
+        codec.readHeader(customer.entry, target);
+    }
+
+    /** Stores the numbers of {@code header}, and {@link Customer#attributes}. */
+    void writeHeader(Customer customer, HeaderView header) {
+        customer.checkLoaded();
+        customer.generation = header.getGeneration();
+        customer.sequence = header.getSequence();
+        codec.writeHeader(customer, header);
+    }
+
+    /** Makes a customer present and visible. {@link #takeRemoval} would return false for it. */
+    void addCustomer(Customer customer) {
+        customer.setPresent(true);
+        table.showEntry(customer.entry);
+    }
+
+    private @Nullable Customer loadIfFound(int entry) {
+        return entry == Entries.NONE ? null : loadCustomer(entry);
+    }
+
+    private Customer loadCustomer(int entry) {
+        Customer customer;
+        if (entries.isLoaded(entry)) {
+            customer = getLoaded(entry);
+        } else {
+            customer = new Customer(entries.getDigestHigh(entry), entries.getDigestLow(entry), entry);
+            codec.loadState(customer, loadedCustomers.addObject(customer));
+            loadedCount++;
+        }
+        queueIfIdle(customer);
+        return customer;
+    }
+
+    private Customer getLoaded(int entry) {
+        return Objects.requireNonNull(loadedCustomers.findObject(codec.readHandle(entry)));
+    }
+
+    private void queueIfIdle(Customer customer) {
+        if (customer.isUnloadQueued || !canUnload(customer)) {
+            return;
+        }
+        customer.isUnloadQueued = true;
+        idleCustomers.add(customer);
+        if (idleCustomers.size() > maxIdleCount) {
+            unloadOldestCustomers();
+        }
+    }
+
+    /** Unloads a batch, so that the cache misses of its entries overlap. */
+    private void unloadOldestCustomers() {
+        for (int count = Math.ceilDiv(maxIdleCount, UNLOAD_DIVISOR); count > 0; count--) {
+            Customer oldest = idleCustomers.remove();
+            oldest.isUnloadQueued = false;
+            if (canUnload(oldest)) {
+                unloadBatch.add(oldest);
+                unloadDigestHighs.add(oldest.digestHigh);
+            }
+        }
+        prefetchEntries(unloadDigestHighs);
+        unloadBatch.forEach(this::unloadCustomer);
+        unloadBatch.clear();
+        unloadDigestHighs.clear();
+    }
+
+    private static boolean canUnload(Customer customer) {
+        return !customer.isPinned() && !customer.hasPendingChanges() && customer.extents.length <= MAX_UNLOADED_EXTENTS;
+    }
+
+    private void unloadCustomer(Customer customer) {
+        int handle = codec.readHandle(customer.entry);
+        if (!customer.isPresent() && customer.descriptor == Address.NONE && customer.deadExtents.length == 0) {
+            table.deleteEntry(customer.entry);
+        } else if (!codec.tryStoreState(customer)) {
+            return;
+        }
+        customer.entry = Entries.NONE;
+        loadedCustomers.removeObject(handle);
+        loadedCount--;
+    }
+
+    private void updateReference(int entry) {
+        if (entries.isLoaded(entry)) {
+            getLoaded(entry).entry = entry;
+        }
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * transient, and another replica may be damaged too.
  */
 public final class DamageTracker {
+    private final CustomerIndex index;
     private final SalvageReader salvageReader;
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
@@ -34,7 +35,9 @@ public final class DamageTracker {
 
     private final LongArrayList repairedExtents = new LongArrayList();
 
-    public DamageTracker(SalvageReader salvageReader, HeaderCache headerCache, ChangeBuffer buffer) {
+    public DamageTracker(
+            CustomerIndex index, SalvageReader salvageReader, HeaderCache headerCache, ChangeBuffer buffer) {
+        this.index = index;
         this.salvageReader = salvageReader;
         this.headerCache = headerCache;
         this.buffer = buffer;
@@ -67,17 +70,16 @@ public final class DamageTracker {
         return customer.isDamaged() && outdatedDigests.contains(customer.getDigest());
     }
 
-    /** Clears the mark. The next purge overwrites the replaced extents, and the cleaner the dead data around them. */
+    /** Clears the mark. The caller has the replaced extents purged, and the cleaner overwrites the dead data around them. */
     public void markRepaired(Customer customer) {
         customer.setDamaged(false);
         damagedDigests.remove(customer.getDigest());
         outdatedDigests.remove(customer.getDigest());
-        buffer.queueErasure(customer);
         repairedExtents.addElements(repairedExtents.size(), customer.extents);
     }
 
     public void markCustomer(Customer customer) {
-        if (customer.isPresent() && !customer.isDamaged()) {
+        if (index.isVisible(customer) && !customer.isDamaged()) {
             queueDescriptor(customer);
             setDamaged(customer, /* mayLackChanges= */ false);
         }
@@ -85,7 +87,7 @@ public final class DamageTracker {
 
     /** Marks a customer whose records do not match its header, although their checksums may be valid. */
     public void markOutdated(Customer customer) {
-        if (customer.isPresent() && !mayLackChanges(customer)) {
+        if (index.isVisible(customer) && !mayLackChanges(customer)) {
             queueDescriptor(customer);
             setDamaged(customer, /* mayLackChanges= */ true);
         }
@@ -100,8 +102,7 @@ public final class DamageTracker {
 
     /** Makes the customer's next flush write a descriptor from memory. */
     public void queueDescriptor(Customer customer) {
-        HeaderView header =
-                customer.isPresent() ? headerCache.readHeader(customer, salvageReader, new HeaderView()) : null;
+        HeaderView header = customer.isPresent() ? headerCache.readHeader(customer, salvageReader) : null;
         buffer.markPending(customer);
         if (header != null) {
             headerCache.putHeader(customer, header);

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.index;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import java.util.Arrays;
@@ -24,13 +25,13 @@ public final class DeletedRanges {
     private static final int RANGE_OVERHEAD_BYTES = 128;
 
     /** For each customer, least recently scanned first: the end key of each range by its start key. None overlap. */
-    private final LinkedHashMap<Customer, NavigableMap<byte[], byte[]>> rangesByCustomer = new LinkedHashMap<>();
+    private final LinkedHashMap<Digest, NavigableMap<byte[], byte[]>> rangesByCustomer = new LinkedHashMap<>();
 
     private long memoryBytes;
 
     /** Returns whether one known range covers {@code range}. */
     public boolean containsRange(Customer customer, Range range) {
-        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.get(customer);
+        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.get(customer.getDigest());
         Map.Entry<byte[], byte[]> floor = ranges == null ? null : ranges.floorEntry(range.fromKey);
         return floor != null && Arrays.compareUnsigned(floor.getValue(), range.toKey) >= 0;
     }
@@ -38,11 +39,11 @@ public final class DeletedRanges {
     /** Adds a range without records, and returns its union with the known ranges that it touches. */
     public Range addRange(Customer customer, Range range) {
         while (memoryBytes > MAX_MEMORY_BYTES) {
-            removeCustomer(rangesByCustomer.firstEntry().getKey());
+            removeRanges(rangesByCustomer.firstEntry().getKey());
         }
-        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.remove(customer);
+        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.remove(customer.getDigest());
         ranges = ranges != null ? ranges : new TreeMap<>(Arrays::compareUnsigned);
-        rangesByCustomer.put(customer, ranges);
+        rangesByCustomer.put(customer.getDigest(), ranges);
         customer.setHasDeletedRanges(true);
 
         byte[] fromKey = range.fromKey;
@@ -60,7 +61,8 @@ public final class DeletedRanges {
 
     /** Takes the keys that {@code change} puts out of the customer's ranges. */
     public void applyMutations(Customer customer, ChangeView change) {
-        NavigableMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.get(customer) : null;
+        NavigableMap<byte[], byte[]> ranges =
+                customer.hasDeletedRanges() ? rangesByCustomer.get(customer.getDigest()) : null;
         if (ranges == null) {
             return;
         }
@@ -76,8 +78,14 @@ public final class DeletedRanges {
 
     /** Forgets the customer's ranges, whose keys are contents. */
     public void removeCustomer(Customer customer) {
-        NavigableMap<byte[], byte[]> ranges = customer.hasDeletedRanges() ? rangesByCustomer.remove(customer) : null;
-        customer.setHasDeletedRanges(false);
+        if (customer.hasDeletedRanges()) {
+            customer.setHasDeletedRanges(false);
+            removeRanges(customer.getDigest());
+        }
+    }
+
+    private void removeRanges(Digest digest) {
+        NavigableMap<byte[], byte[]> ranges = rangesByCustomer.remove(digest);
         if (ranges != null) {
             ranges.forEach((fromKey, toKey) -> memoryBytes -= computeMemoryBytes(fromKey, toKey));
         }

@@ -9,67 +9,63 @@ import io.domicile.protocol.wire.Work;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps headers as fields of their index entries, so neither a read nor a write of one allocates. Customers without moves
- * share a few placements, which always stay in memory. The other placements are evicted in FIFO order.
+ * Keeps headers in the index entries, so neither a read nor a write of one allocates. An entry's <em>attributes</em> are two
+ * flags and the id of its placement. The few customers with a rare property are also listed in the heap.
  */
 public final class HeaderCache {
-    /** The objects of a placement, and of each of its moves, take about this much heap beyond their encoding. */
-    private static final int CACHE_BYTES_PER_PLACEMENT = 512;
+    private static final int UNFINISHED_MOVES = 1;
+    private static final int WORK = 1 << 1;
+    private static final int PLACEMENT_SHIFT = 2;
 
-    private static final int MAX_SHARED_PLACEMENTS = 4096;
-
-    private final Map<Placement, Placement> sharedPlacements = new HashMap<>();
-
-    /** The charged size of each placement that is not shared, oldest first. */
-    private final SequencedMap<Customer, Integer> evictionQueue = new LinkedHashMap<>();
-
-    /** Never evicted. */
+    private final CustomerIndex index;
+    private final PlacementCache placements;
+    private final HeaderView emptyHeader = new HeaderView();
     private final NavigableMap<Digest, QuarantinedCustomer> quarantinedCustomers = new TreeMap<>();
-
-    private final NavigableSet<Digest> customersWithWork = new TreeSet<>();
+    private final NavigableMap<Digest, Work> workByDigest = new TreeMap<>();
+    private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
 
     /** Placements may take {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
-    private final long capacityBytes;
-
-    private long chargedBytes;
-
-    private long customerCount;
-
-    public HeaderCache(SegmentStoreSettings settings) {
-        capacityBytes = settings.cacheBytes();
+    public HeaderCache(SegmentStoreSettings settings, CustomerIndex index) {
+        this.index = index;
+        placements = new PlacementCache(settings.cacheBytes(), index);
     }
 
     /** Returns the header of a customer that is present, or null if only its descriptor has it. */
-    public static @Nullable HeaderView findHeader(Customer customer) {
-        return customer.placement == null ? null : copyHeader(customer, new HeaderView());
+    public @Nullable HeaderView findHeader(Customer customer) {
+        HeaderView header = new HeaderView();
+        index.readHeader(customer, header);
+        return tryCopyAttributes(customer.digestHigh, customer.digestLow, customer.attributes, header) ? header : null;
     }
 
-    /** Copies the header of a customer that is present, from its descriptor if the placement was evicted. */
-    public HeaderView readHeader(Customer customer, SalvageReader reader, HeaderView target) {
-        if (customer.placement != null) {
-            return copyHeader(customer, target);
+    /** Returns the header of a customer that is present, from its descriptor if the placement was evicted. */
+    public HeaderView readHeader(Customer customer, SalvageReader reader) {
+        HeaderView header = findHeader(customer);
+        if (header == null) {
+            header = new HeaderView()
+                    .copyFrom(Objects.requireNonNull(
+                            reader.readDescriptor(customer.descriptor).header()));
+            putHeader(customer, header);
         }
-        target.copyFrom(Objects.requireNonNull(
-                reader.readDescriptor(customer.descriptor).header()));
-        putHeader(customer, target);
-        return target;
+        return header;
     }
 
-    public long getCustomerCount() {
-        return customerCount;
+    /** Copies the header of a visible customer, or returns false. */
+    public boolean readHeader(long digestHigh, long digestLow, SalvageReader reader, HeaderView target) {
+        int attributes = index.readVisibleHeader(digestHigh, digestLow, target);
+        if (attributes >= 0 && !tryCopyAttributes(digestHigh, digestLow, attributes, target)) {
+            target.copyFrom(readHeader(index.findOrAdd(digestHigh, digestLow), reader));
+        }
+        return attributes >= 0;
     }
 
     public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
@@ -77,115 +73,81 @@ public final class HeaderCache {
     }
 
     public List<Digest> listCustomersWithWork(Digest first, Digest last) {
-        return List.copyOf(customersWithWork.subSet(first, true, last, true));
+        return List.copyOf(workByDigest.subMap(first, true, last, true).keySet());
     }
 
+    public List<Digest> listCustomersWithUnfinishedMoves() {
+        return List.copyOf(unfinishedMoves);
+    }
+
+    /** Lists the customers in {@code range} that are quarantined, or have work or unfinished moves. */
+    public List<Digest> listFlaggedCustomers(DigestRange range) {
+        return Stream.of(quarantinedCustomers.navigableKeySet(), workByDigest.navigableKeySet(), unfinishedMoves)
+                .flatMap(digests -> digests.subSet(range.first(), true, range.last(), true).stream())
+                .toList();
+    }
+
+    /** Removes the header of a customer that is present, and no longer visible. */
     public void removeHeader(Customer customer) {
-        putWork(customer, null);
-        quarantinedCustomers.remove(customer.getDigest());
+        putHeader(customer, emptyHeader);
         customer.setPresent(false);
-        customerCount--;
     }
 
     /** Sets the customer's header. It is not evicted while the customer has unsaved changes. Its placement shares no array. */
     public void putHeader(Customer customer, HeaderView header) {
         if (!customer.isPresent()) {
-            indexQuarantine(customer, header.getPlacement());
-            customer.setPresent(true);
-            customerCount++;
+            index.addCustomer(customer);
         }
-        customer.generation = header.getGeneration();
-        customer.sequence = header.getSequence();
-        customer.version = header.getVersion();
-        customer.watermarkMillis = header.getWatermarkMillis();
-        customer.latestRequestMillis = header.getLatestRequestMillis();
-        customer.requestOffsetMillis = header.getRequestOffsetMillis();
-        customer.clockReading = header.getClockReading();
-        customer.commitTime = header.getCommitTime();
-        putWork(customer, header.getWork());
-        customer.setHasUnfinishedMoves(header.hasUnfinishedMoves());
-        customer.setHasPlacement(header.hasPlacement());
-        if (!Objects.equals(header.getPlacement(), customer.placement)) {
-            indexQuarantine(customer, header.getPlacement());
-            putPlacement(customer, header.getPlacement());
-        }
+        customer.attributes = putUnfinishedMoves(customer, header.hasUnfinishedMoves())
+                | putWork(customer, header.getWork())
+                | (putPlacement(customer, header) << PLACEMENT_SHIFT);
+        index.writeHeader(customer, header);
     }
 
-    private void indexQuarantine(Customer customer, Placement placement) {
-        if (Quarantine.isQuarantined(placement)) {
-            quarantinedCustomers.put(
-                    customer.getDigest(), Quarantine.describeCustomer(customer.getDigest(), placement));
-        } else if (!quarantinedCustomers.isEmpty()) {
-            quarantinedCustomers.remove(customer.getDigest());
+    /** Returns false if the placement was evicted. */
+    private boolean tryCopyAttributes(long digestHigh, long digestLow, int attributes, HeaderView target) {
+        int placementId = attributes >>> PLACEMENT_SHIFT;
+        target.setHasUnfinishedMoves((attributes & UNFINISHED_MOVES) != 0)
+                .setWork((attributes & WORK) == 0 ? null : workByDigest.get(new Digest(digestHigh, digestLow)))
+                .setPlacement(placements.findPlacement(placementId, digestHigh, digestLow));
+        return placementId == PlacementCache.NO_ID || target.hasPlacement();
+    }
+
+    private int putUnfinishedMoves(Customer customer, boolean hasUnfinishedMoves) {
+        boolean isListed = (customer.attributes & UNFINISHED_MOVES) != 0;
+        if (hasUnfinishedMoves && !isListed) {
+            unfinishedMoves.add(customer.getDigest());
+        } else if (!hasUnfinishedMoves && isListed) {
+            unfinishedMoves.remove(customer.getDigest());
         }
+        return hasUnfinishedMoves ? UNFINISHED_MOVES : 0;
     }
 
-    private static HeaderView copyHeader(Customer customer, HeaderView target) {
-        return target.setGeneration(customer.generation)
-                .setSequence(customer.sequence)
-                .setVersion(customer.version)
-                .setWatermarkMillis(customer.watermarkMillis)
-                .setLatestRequestMillis(customer.latestRequestMillis)
-                .setRequestOffsetMillis(customer.requestOffsetMillis)
-                .setClockReading(customer.clockReading)
-                .setCommitTime(customer.commitTime)
-                .setWork(customer.work)
-                .setHasUnfinishedMoves(customer.hasUnfinishedMoves())
-                .setPlacement(customer.hasPlacement() ? customer.placement : null);
-    }
-
-    private void putWork(Customer customer, @Nullable Work work) {
+    private int putWork(Customer customer, @Nullable Work work) {
         if (work != null) {
-            if (customer.work == null) {
-                customersWithWork.add(customer.getDigest());
-            }
-            customer.work = work;
-        } else if (customer.work != null) {
-            customersWithWork.remove(customer.getDigest());
-            customer.work = null;
+            workByDigest.put(customer.getDigest(), work);
+        } else if ((customer.attributes & WORK) != 0) {
+            workByDigest.remove(customer.getDigest());
         }
+        return work != null ? WORK : 0;
     }
 
-    private void putPlacement(Customer customer, Placement placement) {
-        Placement shared = findSharedPlacement(placement);
-        if (shared == null
-                && isShareable(placement)
-                && sharedPlacements.size()
-                        < Math.min(capacityBytes / CACHE_BYTES_PER_PLACEMENT, MAX_SHARED_PLACEMENTS)) {
-            sharedPlacements.put(placement, placement);
-            shared = placement;
+    /** Returns the id of the header's placement. */
+    private int putPlacement(Customer customer, HeaderView header) {
+        int oldId = customer.attributes >>> PLACEMENT_SHIFT;
+        Placement placement = header.getPlacement();
+        if (header.hasPlacement()
+                ? Objects.equals(placement, placements.findPlacement(oldId, customer.digestHigh, customer.digestLow))
+                : oldId == PlacementCache.NO_ID) {
+            return oldId;
         }
-        customer.placement = shared != null ? shared : placement;
-        chargedBytes -= Objects.requireNonNullElse(evictionQueue.remove(customer), 0);
-        if (shared == null) {
-            int byteCount = placement.getSerializedSize() + CACHE_BYTES_PER_PLACEMENT * (1 + placement.getMovesCount());
-            evictionQueue.put(customer, byteCount);
-            chargedBytes += byteCount;
-            // A second attempt makes up for the customers that could not be evicted earlier.
-            evictOldest();
-            evictOldest();
+        Digest digest = customer.getDigest();
+        if (Quarantine.isQuarantined(placement)) {
+            quarantinedCustomers.put(digest, Quarantine.describeCustomer(digest, placement));
+        } else {
+            quarantinedCustomers.remove(digest);
         }
-    }
-
-    /** Evicts placements until they fit, or until the oldest one is unsaved. That one becomes the newest. */
-    private void evictOldest() {
-        while (chargedBytes > capacityBytes) {
-            Map.Entry<Customer, Integer> oldest = evictionQueue.pollFirstEntry();
-            Customer customer = oldest.getKey();
-            if (customer.hasPendingChanges() || customer.flushing != null) {
-                evictionQueue.put(customer, oldest.getValue());
-                return;
-            }
-            chargedBytes -= oldest.getValue();
-            customer.placement = null;
-        }
-    }
-
-    private @Nullable Placement findSharedPlacement(Placement placement) {
-        return isShareable(placement) ? sharedPlacements.get(placement) : null;
-    }
-
-    private static boolean isShareable(Placement placement) {
-        return placement.getMovesCount() == 0 && placement.getStream() == 0 && !placement.hasCreation();
+        placements.removePlacement(oldId, digest);
+        return header.hasPlacement() ? placements.addPlacement(digest, placement) : PlacementCache.NO_ID;
     }
 }

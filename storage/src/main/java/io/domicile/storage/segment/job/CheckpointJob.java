@@ -3,9 +3,8 @@ package io.domicile.storage.segment.job;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
-import java.util.Iterator;
+import io.domicile.storage.segment.index.CustomerCursor;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
@@ -13,18 +12,16 @@ public final class CheckpointJob implements Job {
     /**
      * One call.
      *
-     * @param customerCount the number of {@code customers}
+     * @param customerCount the approximate number of {@code customers}, for {@link #getProgress}
      * @param dirtyBytes the size of the unsaved changes at the time of the call
      * @param customers those whose pending changes must become durable
-     * @param spillCount the spill requests up to the call
-     * @param eraser null for a checkpoint
+     * @param eraser null for a checkpoint; otherwise the same as {@code customers}
      * @param afterCommit runs in the background once the changes are durable
      */
     public record Request(
             int customerCount,
             long dirtyBytes,
-            Iterator<Customer> customers,
-            long spillCount,
+            CustomerCursor customers,
             @Nullable CustomerEraser eraser,
             Runnable afterCommit,
             Runnable onCompleted) {}
@@ -36,8 +33,11 @@ public final class CheckpointJob implements Job {
     private final Cleaner cleaner;
     private @Nullable Request current;
 
-    /** The checkpoint's next customer, whose changes did not fit. */
+    /** The checkpoint's next customer, whose changes did not fit. It is unloaded only after a purge has written those. */
     private @Nullable Customer waitingCustomer;
+
+    /** The spill requests up to the last flush, or -1 before that. Loading a removed customer can add one. */
+    private long awaitedSpillCount = -1;
 
     private int flushedCount;
     private long flushedBytes;
@@ -87,8 +87,11 @@ public final class CheckpointJob implements Job {
         if (request == null) {
             return null;
         }
-        List<Changes> batch = flusher.freezeChanges(
-                request.eraser == null ? limitToFreeSpace(request.customers) : request.customers, stepBytes);
+        if (committed) {
+            return planCommit(request);
+        }
+        CustomerCursor customers = request.eraser == null ? limitToFreeSpace(request.customers) : request.customers;
+        List<Changes> batch = flusher.freezeChanges(customers, stepBytes);
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
             batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());
@@ -98,19 +101,33 @@ public final class CheckpointJob implements Job {
         if (waitingCustomer != null) {
             return null;
         }
+        if (request.customers.hasNext()) {
+            return Step.EMPTY;
+        }
+        if (awaitedSpillCount < 0) {
+            awaitedSpillCount = spiller.getQueuedCount();
+        }
         boolean awaitsCleaner = cleaner.hasDamagedSegments();
         if (awaitsCleaner) {
             cleaner.expediteSegment();
         }
-        if (awaitsCleaner || spiller.getServedCount() < request.spillCount) {
+        if (awaitsCleaner || spiller.getServedCount() < awaitedSpillCount) {
             return null;
+        }
+        awaitedSpillCount = -1;
+        return planCommit(request);
+    }
+
+    private Step planCommit(Request request) {
+        if (request.eraser != null) {
+            request.eraser.collectNextSlice();
         }
         return () -> commitAndErase(request);
     }
 
     /** Returns the customers up to the first one with whom the step would take the space of purges or of the cleaner. */
-    private Iterator<Customer> limitToFreeSpace(Iterator<Customer> customers) {
-        return new Iterator<>() {
+    private CustomerCursor limitToFreeSpace(CustomerCursor customers) {
+        return new CustomerCursor() {
             private long plannedBytes = cleaner.getRemainingBytes();
             private long nextBytes;
 
@@ -120,15 +137,15 @@ public final class CheckpointJob implements Job {
                     if (!customers.hasNext()) {
                         return false;
                     }
-                    waitingCustomer = customers.next();
+                    waitingCustomer = customers.loadNext();
                 }
-                nextBytes = flusher.estimateOutputBytes(waitingCustomer);
+                nextBytes = waitingCustomer == null ? 0 : flusher.estimateOutputBytes(waitingCustomer);
                 return nextBytes == 0 || storage.canAppendBesidePurges(plannedBytes + nextBytes);
             }
 
             @Override
-            public Customer next() {
-                Customer customer = Objects.requireNonNull(waitingCustomer);
+            public @Nullable Customer loadNext() {
+                Customer customer = waitingCustomer;
                 waitingCustomer = null;
                 plannedBytes += nextBytes;
                 return customer;
@@ -146,9 +163,11 @@ public final class CheckpointJob implements Job {
             return () -> {};
         }
         return () -> {
-            current = null;
             committed = false;
-            request.onCompleted.run();
+            if (!request.customers.hasNext()) {
+                current = null;
+                request.onCompleted.run();
+            }
         };
     }
 }

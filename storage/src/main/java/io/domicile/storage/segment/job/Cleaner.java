@@ -15,8 +15,11 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
 import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.index.DamageTracker;
+import io.domicile.storage.segment.index.DigestCursor;
+import io.domicile.storage.segment.index.DigestRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -27,7 +30,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +44,23 @@ public final class Cleaner implements Job {
         final Queue<Digest> digests;
         final boolean damaged;
 
-        /** The next customers to evacuate, which the shard's thread has taken from {@link #digests}. */
+        /** The next customers to evacuate, which the shard's thread has taken from {@link #digests} and pinned. */
         final Queue<Customer> customers = new ArrayDeque<>();
 
         /** The evacuated customers. They track their dead extents here until those are zero or stale, so no purge waits. */
         final List<Customer> evacuatedCustomers = new ArrayList<>();
         /** The customers whose descriptors must be written from memory before the evacuation reads them. */
-        Iterator<Customer> customersToFlush = Collections.emptyIterator();
+        final Queue<Digest> digestsToFlush = new ArrayDeque<>();
+
+        /** If the footer is damaged, the customers that may refer to the segment and are not in {@link #digests} yet. */
+        Iterator<Digest> unsearchedDigests = Collections.emptyIterator();
 
         /** The segment's bytes, if its file may be reused without zeroing them. */
         @Nullable
         StaleRange staleRange;
+
+        /** No other segment has an older descriptor, which that of a removal would have to hide from an open. */
+        boolean dropsRemovals;
 
         boolean removed;
         long zeroedBytes;
@@ -71,7 +79,11 @@ public final class Cleaner implements Job {
     private final Flusher flusher;
     private final Merger merger;
     private final Scheduler scheduler;
-    private final LongArrayList prefetchedDigestLows = new LongArrayList();
+    private final LongArrayList prefetchedDigestHighs = new LongArrayList();
+
+    /** The evacuated customers of finished victims, which are still pinned. */
+    private final List<Customer> customersToUnpin = new ArrayList<>();
+
     private @Nullable Victim current;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchIndexEntries}. */
@@ -80,7 +92,6 @@ public final class Cleaner implements Job {
 
     public Cleaner(
             Storage storage,
-            CustomerIndex index,
             CleaningPolicy policy,
             DamageTracker damage,
             Flusher flusher,
@@ -88,7 +99,7 @@ public final class Cleaner implements Job {
             Scheduler scheduler) {
         this.scheduler = scheduler;
         this.storage = storage;
-        this.index = index;
+        this.index = storage.index();
         this.policy = policy;
         this.damage = damage;
         this.flusher = flusher;
@@ -124,19 +135,41 @@ public final class Cleaner implements Job {
 
     @Override
     public @Nullable Step planStep(int stepBytes) {
+        for (int count = 0; count < storage.settings().stepCustomers() && !customersToUnpin.isEmpty(); count++) {
+            index.removePin(customersToUnpin.removeLast());
+        }
         Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
         if (damagedSegment != null) {
-            current = listCustomersFromIndex(damagedSegment);
+            storage.log().sealSegment(damagedSegment);
+            current = new Victim(damagedSegment, List.of(), true);
+            current.unsearchedDigests = new DigestCursor(index, List.of(DigestRange.ALL));
         }
-        Victim victim = current;
-        if (victim == null) {
-            Segment sparseSegment = policy.selectVictim(this::canEvacuate);
-            scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
-            Segment segment = sparseSegment != null ? sparseSegment : damage.findSegmentToRewrite(storage.log());
-            return segment == null || !canEvacuate(segment) ? null : () -> listCustomers(segment);
+        if (current != null) {
+            return planVictimStep(current, stepBytes);
         }
-        List<Changes> batch = flusher.freezeChanges(victim.customersToFlush, stepBytes);
-        if (!batch.isEmpty()) {
+        Segment segment = selectSegment();
+        if (segment != null && canEvacuate(segment)) {
+            return () -> listCustomers(segment);
+        }
+        return customersToUnpin.isEmpty() ? null : Step.EMPTY;
+    }
+
+    private @Nullable Segment selectSegment() {
+        Segment sparseSegment = policy.selectVictim(this::canEvacuate);
+        scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
+        Segment sweptSegment = storage.erasures().hasRanges() ? null : policy.selectSweepVictim(index);
+        if (sweptSegment != null && storage.canAppendBesidePurges(sweptSegment.liveBytes)) {
+            return sweptSegment;
+        }
+        return sparseSegment != null ? sparseSegment : damage.findSegmentToRewrite(storage.log());
+    }
+
+    private Step planVictimStep(Victim victim, int stepBytes) {
+        if (victim.digestsToFlush.isEmpty() && victim.unsearchedDigests.hasNext()) {
+            searchIndex(victim);
+        }
+        if (!victim.digestsToFlush.isEmpty() || victim.unsearchedDigests.hasNext()) {
+            List<Changes> batch = flusher.freezeChanges(drainCustomers(victim.digestsToFlush), stepBytes);
             return () -> flusher.writeChanges(batch);
         }
         if (victim.digests.isEmpty() && victim.customers.isEmpty()) {
@@ -146,14 +179,35 @@ public final class Cleaner implements Job {
             }
             return () -> reclaimSegment(victim, stepBytes);
         }
-        while (!victim.digests.isEmpty()
-                && victim.customers.size() < storage.settings().stepCustomers()) {
+        for (int count = victim.customers.size();
+                !victim.digests.isEmpty() && count < storage.settings().stepCustomers();
+                count++) {
             if (victim.digests.size() % PREFETCH_COUNT == 0) {
                 prefetchIndexEntries(victim.digests.iterator());
             }
-            victim.customers.add(Objects.requireNonNull(index.find(victim.digests.remove())));
+            Customer customer = index.find(victim.digests.remove());
+            if (customer != null) {
+                customer.addPin();
+                victim.customers.add(customer);
+            }
         }
+        victim.dropsRemovals = victim.segment.equals(storage.log().findOldestSegment())
+                && !storage.erasures().hasRanges();
         return () -> evacuateCustomers(victim, stepBytes);
+    }
+
+    private CustomerCursor drainCustomers(Queue<Digest> digests) {
+        return new CustomerCursor() {
+            @Override
+            public boolean hasNext() {
+                return !digests.isEmpty();
+            }
+
+            @Override
+            public @Nullable Customer loadNext() {
+                return index.find(digests.remove());
+            }
+        };
     }
 
     /** An evacuation may use the space of purges, since it releases a whole segment. */
@@ -162,11 +216,11 @@ public final class Cleaner implements Job {
     }
 
     private void prefetchIndexEntries(Iterator<Digest> digests) {
-        prefetchedDigestLows.clear();
-        while (prefetchedDigestLows.size() < PREFETCH_COUNT) {
-            prefetchedDigestLows.add(digests.next().low());
+        prefetchedDigestHighs.clear();
+        while (prefetchedDigestHighs.size() < PREFETCH_COUNT) {
+            prefetchedDigestHighs.add(digests.next().high());
         }
-        prefetchSink = index.prefetchCustomers(prefetchedDigestLows);
+        prefetchSink = index.prefetchCustomers(prefetchedDigestHighs);
     }
 
     private Runnable listCustomers(Segment segment) {
@@ -186,31 +240,35 @@ public final class Cleaner implements Job {
         storage.log().sealSegment(segment);
         current = new Victim(segment, digests, false);
         int segmentBytes = storage.settings().segmentBytes();
-        if (segment.sizeBytes == segmentBytes
+        // The unused range of the newest segment may still hold stale extents, which a new range would not list.
+        if (segment.id < storage.log().getHeadId()
+                && segment.sizeBytes == segmentBytes
                 && storage.files().getFile(segment.slot).getSizeBytes() == segmentBytes) {
             current.staleRange = new StaleRange(boundaries.toIntArray());
         }
         return () -> {};
     }
 
-    /** Visits every customer on the shard's thread, which is affordable only because damage is rare. */
-    private Victim listCustomersFromIndex(Segment segment) {
-        storage.log().sealSegment(segment);
-        List<Digest> digests = new ArrayList<>();
-        List<Customer> customersToFlush = new ArrayList<>();
-        index.visitFrom(Digest.MIN, customer -> {
-            if (containsSlot(customer.deadExtents, segment.slot) || refersToSlot(customer, segment.slot)) {
-                digests.add(customer.getDigest());
+    /** Adds those of the next customers to a victim with a damaged footer that refer to it. */
+    private void searchIndex(Victim victim) {
+        expediteSegment();
+        int slot = victim.segment.slot;
+        for (long count = 0;
+                count < storage.settings().getStepVisitCount() && victim.unsearchedDigests.hasNext();
+                count++) {
+            Digest digest = victim.unsearchedDigests.next();
+            Customer customer = index.find(digest);
+            if (customer == null) {
+                continue;
             }
-            if (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == segment.slot) {
+            if (containsSlot(customer.deadExtents, slot) || refersToSlot(customer, slot)) {
+                victim.digests.add(digest);
+            }
+            if (customer.descriptor != Address.NONE && Address.getSlot(customer.descriptor) == slot) {
                 damage.queueDescriptor(customer);
-                customersToFlush.add(customer);
+                victim.digestsToFlush.add(digest);
             }
-            return true;
-        });
-        Victim victim = new Victim(segment, digests, true);
-        victim.customersToFlush = customersToFlush.iterator();
-        return victim;
+        }
     }
 
     private Runnable evacuateCustomers(Victim victim, int stepBytes) {
@@ -223,12 +281,12 @@ public final class Cleaner implements Job {
             }
             if (refersToSlot(customer, victim.segment.slot)) {
                 try {
-                    publications.add(evacuateCustomer(customer, victim.segment, targetLiveBytes));
+                    publications.add(evacuateCustomer(customer, victim, targetLiveBytes));
                 } catch (CorruptDataException e) {
                     publications.add(() -> {
                         damage.markSegment(storage.log().getSegment(e.address));
                         damage.queueDescriptor(customer);
-                        victim.customersToFlush = List.of(customer).iterator();
+                        victim.digestsToFlush.add(customer.getDigest());
                     });
                     break;
                 }
@@ -266,8 +324,13 @@ public final class Cleaner implements Job {
     }
 
     /** Copies extents with their checksums, so corruption stays detectable. */
-    private Runnable evacuateCustomer(Customer customer, Segment segment, long targetLiveBytes) {
+    private Runnable evacuateCustomer(Customer customer, Victim victim, long targetLiveBytes) {
+        Segment segment = victim.segment;
         Descriptor descriptor = storage.salvageReader().readDescriptor(customer.descriptor);
+        if (victim.dropsRemovals && descriptor.encodedHeader() == null) {
+            segment.countDescriptor(customer.descriptor, -1);
+            return () -> customer.descriptor = Address.NONE;
+        }
         Runnable mergePublication = merger.tryMergeOutOfSlot(customer, descriptor, segment.slot);
         storage.stepReader().releaseBlocks();
         if (mergePublication != null) {
@@ -344,6 +407,7 @@ public final class Cleaner implements Job {
             }
             customer.deadExtents = Runs.removeSlot(customer.deadExtents, slot);
         }
+        customersToUnpin.addAll(victim.evacuatedCustomers);
         current = null;
         return () -> damage.forgetSegment(victim.segment);
     }

@@ -3,13 +3,15 @@ package io.domicile.storage.segment.job;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import io.domicile.storage.segment.index.CustomerIndex;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the segment to clean. One limit on dead bytes bounds disk use, and another on dead footer entries bounds
- * the memory for dead extents and the time to restart.
+ * the memory for dead extents and the time to restart. A third bounds the index entries of removed customers. Their descriptors can
+ * only be dropped from the oldest segment, so that limit starts a <em>sweep</em> of all segments in the order of their age.
  */
 public final class CleaningPolicy {
     private static final double MAX_DEAD_BYTES_RATIO = 0.33;
@@ -21,6 +23,7 @@ public final class CleaningPolicy {
     private static final double FIXED_WORK_RATIO = 0.05;
 
     private static final int MAX_DEAD_ENTRIES_RATIO = 2;
+    private static final int MIN_CUSTOMERS_PER_REMOVED_ENTRY = 4;
     private static final int ALLOWED_DEAD_SEGMENTS = 2;
     /** The dead entries that are always allowed are those of segments filled with items of this size. */
     private static final int TYPICAL_ITEM_BYTES = 256;
@@ -29,6 +32,12 @@ public final class CleaningPolicy {
     private final long allowedDeadBytes;
     /** Only segments with a lower id are cleaned, so the cleaner cannot run forever on its own output. */
     private long horizonId;
+
+    /** The id of the last segment of the latest sweep. */
+    private long sweepEndId = -1;
+
+    /** Open imports have invisible entries too, which no sweep drops. So each sweep needs a removal or an open. */
+    private boolean hasNewRemovals = true;
 
     private double debt;
 
@@ -77,6 +86,28 @@ public final class CleaningPolicy {
             return findMostProfitable(Segment::getDeadBytes, canEvacuate);
         }
         return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount, canEvacuate) : null;
+    }
+
+    /** Returns the next segment of a sweep, which starts if too many of the index's entries are not visible. */
+    @Nullable
+    Segment selectSweepVictim(CustomerIndex index) {
+        Segment oldest = log.findOldestSegment();
+        if (oldest == null) {
+            return null;
+        }
+        long excessCount = (long) index.getEntryCount()
+                - index.getVisibleCount()
+                - index.getVisibleCount() / MIN_CUSTOMERS_PER_REMOVED_ENTRY;
+        if (oldest.id > sweepEndId && hasNewRemovals && excessCount > allowedDeadBytes / TYPICAL_ITEM_BYTES) {
+            hasNewRemovals = false;
+            sweepEndId = log.getHeadId();
+        }
+        return oldest.id <= sweepEndId && oldest.pinCount == 0 ? oldest : null;
+    }
+
+    /** Allows another sweep. */
+    public void noteRemovals() {
+        hasNewRemovals = true;
     }
 
     /**

@@ -2,21 +2,38 @@ package io.domicile.storage.segment.job;
 
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Erases the dead and the stale extents of a purge's customers, except for those who need more than one step. */
-public final class CustomerEraser {
+/**
+ * Erases the dead and the stale extents of a purge's customers, except for those who need more than one step. It works in
+ * <em>rounds</em>, which bound its memory. As a cursor it returns the customers of one round, which the purge then commits.
+ */
+public final class CustomerEraser implements CustomerCursor {
+    /** Each round may write to every segment, so a round is large: about 12 MB of heap by default. */
+    private static final int MAX_SLICES_PER_ROUND = 512;
+
+    /** The customers whose dead extents one step takes from the index. */
+    private record Slice(LongArrayList digestHighs, LongArrayList digestLows) {}
+
+    /** The dead extents of the customers of a slice that are not deferred. */
+    private record DeadExtents(LongArrayList digestLows, LongArrayList addresses) {}
+
     private final Storage storage;
-    private final List<Customer> customers;
+    private final CustomerCursor customers;
     private final List<DeferredEraser.Erasure> deferredErasures = new ArrayList<>();
+    private final Deque<Slice> uncollectedSlices = new ArrayDeque<>();
+    private final List<DeadExtents> collectedExtents = new ArrayList<>();
     private @Nullable ExtentEraser eraser;
 
-    public CustomerEraser(Storage storage, List<Customer> customers) {
+    public CustomerEraser(Storage storage, CustomerCursor customers) {
         this.storage = storage;
         this.customers = customers;
     }
@@ -25,26 +42,66 @@ public final class CustomerEraser {
         return deferredErasures;
     }
 
-    /** Does one step's share, and returns whether it was the last. No other step may run from the purge's commit until then. */
-    boolean eraseNextExtents() {
-        if (eraser == null) {
-            eraser = new ExtentEraser(storage, collectExtents());
-        }
-        return eraser.eraseNextExtents();
+    @Override
+    public boolean hasNext() {
+        return uncollectedSlices.size() <= MAX_SLICES_PER_ROUND && customers.hasNext();
     }
 
-    private LongArrayList collectExtents() {
-        LongArrayList extents = new LongArrayList();
-        LongSet digestLows = new LongOpenHashSet();
-        for (Customer customer : customers) {
+    @Override
+    public @Nullable Customer loadNext() {
+        Customer customer = customers.loadNext();
+        if (customer != null) {
+            if (uncollectedSlices.isEmpty()
+                    || uncollectedSlices.getLast().digestHighs.size()
+                            == storage.settings().getStepVisitCount()) {
+                uncollectedSlices.add(new Slice(new LongArrayList(), new LongArrayList()));
+            }
+            uncollectedSlices.getLast().digestHighs.add(customer.digestHigh);
+            uncollectedSlices.getLast().digestLows.add(customer.digestLow);
+        }
+        return customer;
+    }
+
+    /** Takes some dead extents from the index, on the shard's thread. From then on, no other job may run until the round ends. */
+    void collectNextSlice() {
+        Slice slice = uncollectedSlices.poll();
+        if (slice == null) {
+            return;
+        }
+        DeadExtents dead = new DeadExtents(new LongArrayList(), new LongArrayList());
+        storage.index().prefetchEntries(slice.digestHighs);
+        for (int position = 0; position < slice.digestHighs.size(); position++) {
+            Customer customer =
+                    storage.index().findOrAdd(slice.digestHighs.getLong(position), slice.digestLows.getLong(position));
             if (Runs.sumBytes(customer.deadExtents) > storage.settings().stepBytes()) {
                 deferredErasures.add(new DeferredEraser.Erasure(storage, customer));
             } else {
-                extents.addElements(extents.size(), customer.deadExtents);
+                dead.addresses.addElements(dead.addresses.size(), customer.deadExtents);
+                dead.digestLows.add(customer.digestLow);
                 customer.deadExtents = Runs.EMPTY;
-                digestLows.add(customer.digestLow);
             }
         }
+        collectedExtents.add(dead);
+    }
+
+    /** Does one step's share after the round's commit, and returns whether that has ended the round. */
+    boolean eraseNextExtents() {
+        if (!uncollectedSlices.isEmpty()) {
+            return false;
+        }
+        ExtentEraser current = eraser != null ? eraser : new ExtentEraser(storage, takeExtents());
+        eraser = current.eraseNextExtents() ? null : current;
+        return eraser == null;
+    }
+
+    private LongArrayList takeExtents() {
+        LongArrayList extents = new LongArrayList();
+        LongSet digestLows = new LongOpenHashSet();
+        for (DeadExtents dead : collectedExtents) {
+            extents.addAll(dead.addresses);
+            digestLows.addAll(dead.digestLows);
+        }
+        collectedExtents.clear();
         storage.files().collectStaleExtents(digestLows, extents);
         return extents;
     }

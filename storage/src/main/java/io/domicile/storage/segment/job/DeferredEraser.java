@@ -34,6 +34,7 @@ public final class DeferredEraser implements Job {
 
         Erasure(Storage storage, Customer customer) {
             this.customer = customer;
+            customer.addPin();
             extents = customer.deadExtents;
             segments = Arrays.stream(extents)
                     .mapToObj(extent -> storage.files().getSegment(Address.getSlot(extent)))
@@ -58,6 +59,7 @@ public final class DeferredEraser implements Job {
         for (Erasure erasure : erasures) {
             queue.addErasure(erasure, Set.of(erasure.customer.getDigest()), () -> {
                 purge.erasures.remove(erasure);
+                storage.index().removePin(erasure.customer);
                 completePurges();
             });
         }

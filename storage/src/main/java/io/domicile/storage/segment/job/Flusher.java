@@ -14,6 +14,7 @@ import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.memtable.Memtable;
@@ -22,7 +23,6 @@ import io.domicile.storage.segment.run.MergingCursor;
 import io.domicile.storage.segment.run.RunWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +47,7 @@ public final class Flusher {
 
     private final Storage storage;
     private final ChangeBuffer buffer;
+    private final HeaderCache headerCache;
     private final Merger merger;
     private final DamageTracker damage;
     private final ProtoWriter headerWriter = new ProtoWriter();
@@ -54,26 +55,33 @@ public final class Flusher {
     /** The running step selects them, which saves the shard a cache miss per customer. */
     private final List<Customer> mergeCandidates = new ArrayList<>();
 
-    public Flusher(Storage storage, ChangeBuffer buffer, Merger merger, DamageTracker damage) {
+    public Flusher(Storage storage, ChangeBuffer buffer, HeaderCache headerCache, Merger merger, DamageTracker damage) {
+        this.headerCache = headerCache;
         this.damage = damage;
         this.storage = storage;
         this.buffer = buffer;
         this.merger = merger;
     }
 
-    /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. */
-    List<Changes> freezeChanges(Iterator<Customer> customers, int stepBytes) {
+    /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. The result may be empty although customers remain. */
+    List<Changes> freezeChanges(CustomerCursor customers, int stepBytes) {
         SegmentStoreSettings settings = storage.settings();
         List<Changes> batch = new ArrayList<>();
         long estimatedBytes = 0;
-        while (batch.size() < settings.stepCustomers() && estimatedBytes < stepBytes && customers.hasNext()) {
-            Customer customer = customers.next();
-            Changes changes = buffer.takePending(customer);
-            if (changes == null) {
+        for (long visitCount = 0;
+                visitCount < settings.getStepVisitCount()
+                        && batch.size() < settings.stepCustomers()
+                        && estimatedBytes < stepBytes
+                        && customers.hasNext();
+                visitCount++) {
+            Customer customer = customers.loadNext();
+            Changes changes = customer == null ? null : buffer.takePending(customer);
+            if (customer == null || changes == null) {
                 continue;
             }
+            customer.addPin();
             customer.flushing = changes;
-            changes.header = customer.isPresent() ? Objects.requireNonNull(HeaderCache.findHeader(customer)) : null;
+            changes.header = customer.isPresent() ? Objects.requireNonNull(headerCache.findHeader(customer)) : null;
             changes.damaged = customer.isDamaged();
             changes.mayLackChanges = damage.mayLackChanges(customer);
             batch.add(changes);
@@ -126,8 +134,9 @@ public final class Flusher {
                 }
                 changes.customer.flushing = null;
             }
-            mergeCandidates.forEach(merger::considerCustomer);
+            mergeCandidates.forEach(merger.getCandidates()::considerCustomer);
             mergeCandidates.clear();
+            batch.forEach(changes -> storage.index().removePin(changes.customer));
             buffer.releaseBytes(releasedBytes);
         };
     }
@@ -190,7 +199,7 @@ public final class Flusher {
             }
         }
         storage.retireExtents(customer, replaced);
-        if (merger.needsMerge(extents, shadowedBytes) && !defersMerge(header, extents)) {
+        if (merger.getCandidates().needsMerge(extents, shadowedBytes) && !defersMerge(header, extents)) {
             mergeCandidates.add(customer);
         }
         headerWriter.clear();

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface Job {
     /** A bounded piece of blocking work. */
     interface Step {
+        /** Does nothing. It lets a job continue its work on the shard's thread after other work. */
+        Step EMPTY = () -> () -> {};
+
         /** Runs in the background, and returns the action that publishes its result on the shard's thread. */
         Runnable execute();
     }

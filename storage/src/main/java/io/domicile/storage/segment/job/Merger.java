@@ -13,9 +13,7 @@ import io.domicile.storage.segment.run.MergingCursor;
 import io.domicile.storage.segment.run.RunWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Merges runs that are too large to merge within a checkpoint, one customer at a time and in resumable steps. */
@@ -52,29 +50,21 @@ public final class Merger implements Job {
     private final Storage storage;
     private final CleaningPolicy cleaningPolicy;
     private final DamageTracker damage;
-    private final SequencedSet<Customer> candidates = new LinkedHashSet<>();
+    private final MergeCandidates candidates;
     private @Nullable Merge current;
 
-    public Merger(Storage storage, CleaningPolicy cleaningPolicy, DamageTracker damage) {
+    /** The customer of the last planned merge. A step may end that merge, but only the shard's thread can unpin it. */
+    private @Nullable Customer pinnedCustomer;
+
+    public Merger(Storage storage, MergeCandidates candidates, CleaningPolicy cleaningPolicy, DamageTracker damage) {
+        this.candidates = candidates;
         this.damage = damage;
         this.cleaningPolicy = cleaningPolicy;
         this.storage = storage;
     }
 
-    public void considerCustomer(Customer customer) {
-        if (!customer.isDamaged() && needsMerge(customer.extents, customer.getShadowedBytes())) {
-            candidates.add(customer);
-        }
-    }
-
-    /** Returns whether runs should be merged, unless they are small, new ones that the customer's next checkpoint merges. */
-    boolean needsMerge(long[] extents, long shadowedBytes) {
-        int firstIndex =
-                MergePolicy.selectFirstExtent(storage.settings(), extents, shadowedBytes, 0, 0, Long.MAX_VALUE);
-        return firstIndex < extents.length
-                && (firstIndex == 0
-                        || Runs.sumBytes(extents, firstIndex, extents.length)
-                                > storage.settings().extentBytes());
+    MergeCandidates getCandidates() {
+        return candidates;
     }
 
     /**
@@ -118,13 +108,31 @@ public final class Merger implements Job {
 
     @Override
     public @Nullable Step planStep(int stepBytes) {
-        while (current == null && !candidates.isEmpty()) {
-            current = planMerge(candidates.removeFirst());
+        if (current == null) {
+            startNextMerge();
         }
         Merge merge = current;
-        return merge == null || !storage.canAppendBesidePurges(stepBytes)
-                ? null
-                : () -> continueMerge(merge, stepBytes);
+        if (merge == null) {
+            return candidates.hasNext() ? Step.EMPTY : null;
+        }
+        return storage.canAppendBesidePurges(stepBytes) ? () -> continueMerge(merge, stepBytes) : null;
+    }
+
+    private void startNextMerge() {
+        if (pinnedCustomer != null) {
+            storage.index().removePin(pinnedCustomer);
+            pinnedCustomer = null;
+        }
+        for (long count = 0;
+                current == null && count < storage.settings().getStepVisitCount() && candidates.hasNext();
+                count++) {
+            Customer customer = candidates.loadNext();
+            current = customer == null ? null : planMerge(customer);
+        }
+        if (current != null) {
+            pinnedCustomer = current.customer;
+            pinnedCustomer.addPin();
+        }
     }
 
     private int selectFirstExtent(Customer customer) {
@@ -177,7 +185,7 @@ public final class Merger implements Job {
         Runnable publication = finishMerge(merge, descriptor);
         return () -> {
             publication.run();
-            considerCustomer(customer);
+            candidates.considerCustomer(customer);
             cleaningPolicy.advanceHorizon();
         };
     }

@@ -27,6 +27,7 @@ public final class Spiller implements Job {
     public void queueSpill(Changes changes) {
         if (!changes.spillQueued) {
             changes.spillQueued = true;
+            changes.customer.addPin();
             queue.add(changes);
             queuedCount++;
         }
@@ -64,13 +65,24 @@ public final class Spiller implements Job {
             return null;
         }
         changes.spillQueued = false;
+        Step step = planSpill(changes);
+        return () -> {
+            Runnable publication = step.execute();
+            return () -> {
+                publication.run();
+                storage.index().removePin(changes.customer);
+            };
+        };
+    }
+
+    private Step planSpill(Changes changes) {
         if (changes.abandoned) {
             return () -> retireSpilledExtents(changes);
         }
         Memtable memtable = changes.memtable;
         if (changes.installed || memtable.isEmpty()) {
             // An installed import is written by its checkpoint.
-            return () -> () -> {};
+            return Step.EMPTY;
         }
         changes.spillingMemtable = memtable;
         changes.memtable = buffer.createMemtable();

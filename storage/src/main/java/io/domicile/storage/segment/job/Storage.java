@@ -10,17 +10,23 @@ import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
+import io.domicile.storage.segment.index.PendingErasures;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.RunWriter;
 
 /**
  * What all jobs work on.
  *
+ * @param index only the shard's thread uses it
+ * @param erasures only the shard's thread uses it
  * @param shardReader the reader of the shard's thread
  * @param stepReader the reader of steps; it is cleared after each, so its cache needs no invalidation
  */
 public record Storage(
         SegmentStoreSettings settings,
+        CustomerIndex index,
+        PendingErasures erasures,
         SegmentFiles files,
         SalvageReader salvageReader,
         SegmentLog log,
@@ -69,6 +75,7 @@ public record Storage(
 
     /** Moves extents from the live data to the customer's dead extents. */
     void retireExtents(Customer customer, long[] extents) {
+        customer.checkPinned();
         for (long extent : extents) {
             log.getSegment(extent).countExtent(extent, -1);
         }
@@ -82,6 +89,7 @@ public record Storage(
      * @return the action that makes reads use the new descriptor
      */
     Runnable writeDescriptor(Customer customer, Descriptor descriptor, long[] replacedExtents) {
+        customer.checkPinned();
         long address = log.appendDescriptor(descriptor, customer.descriptor);
         long[] extents = descriptor.extents();
         customer.setShadowedBytes(descriptor.shadowedBytes());

@@ -17,8 +17,8 @@ import java.util.List;
 public final class Prefetcher {
     private final CustomerIndex index;
     private final CachePrefetch lookups;
-    private final LongArrayList batchDigestLows = new LongArrayList();
-    private final LongArrayList announcedDigestLows = new LongArrayList();
+    private final LongArrayList batchDigestHighs = new LongArrayList();
+    private final LongArrayList announcedDigestHighs = new LongArrayList();
 
     /** Keeps the compiler from removing the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -31,37 +31,39 @@ public final class Prefetcher {
 
     public void announceChange(ChangeView change) {
         long keyTags = lookups.addChange(change);
-        Customer customer = index.guessCustomer(change.getDigestLow());
+        Customer customer = index.guessCustomer(change.getDigestHigh());
         if (customer != null) {
             lookups.addChangedPrefix(customer, keyTags);
         }
     }
 
-    public void announceHeader(long digestLow) {
-        announcedDigestLows.add(digestLow);
+    public void announceHeader(long digestHigh) {
+        announcedDigestHighs.add(digestHigh);
     }
 
     public void prefetchChanges() {
-        sink = lookups.loadBuckets() + index.prefetchCustomers(announcedDigestLows) + lookups.loadEntries();
-        announcedDigestLows.clear();
+        sink = lookups.loadBuckets() + index.prefetchCustomers(announcedDigestHighs) + lookups.loadEntries();
+        announcedDigestHighs.clear();
     }
 
-    public void prefetchHeaders(LongList digestLows) {
-        batchDigestLows.addAll(digestLows);
-        sink = index.prefetchCustomers(batchDigestLows);
-        batchDigestLows.clear();
+    public void prefetchHeaders(LongList digestHighs) {
+        batchDigestHighs.addAll(digestHighs);
+        index.prefetchEntries(batchDigestHighs);
+        batchDigestHighs.clear();
     }
 
     public void prefetchRequests(List<RequestView> requests) {
         for (int position = 0; position < requests.size(); position++) {
             addLookups(requests.get(position));
         }
-        sink = lookups.loadBuckets() + index.prefetchCustomers(batchDigestLows) + lookups.loadEntries();
-        batchDigestLows.clear();
+        sink = lookups.loadBuckets();
+        index.prefetchEntries(batchDigestHighs);
+        sink += lookups.loadEntries();
+        batchDigestHighs.clear();
     }
 
     private void addLookups(RequestView request) {
-        batchDigestLows.add(request.getDigestLow());
+        batchDigestHighs.add(request.getDigestHigh());
         for (int position = 0; position < Math.min(request.getOperationCount(), Limits.MAX_OPERATIONS); position++) {
             lookups.addRecord(
                     request.getDigestLow(), request.getOperation(position).getKey());

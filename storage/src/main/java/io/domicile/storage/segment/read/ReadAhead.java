@@ -10,6 +10,7 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
 import java.util.ArrayDeque;
@@ -51,7 +52,11 @@ public final class ReadAhead implements AutoCloseable {
     private final ChangeBuffer buffer;
     private final int batchSize;
     private final int sampleSize;
+    private final CustomerIndex index;
+
+    /** They are pinned until their batch has finished. */
     private final ArrayDeque<Customer> waitingCustomers = new ArrayDeque<>();
+
     private final List<ReadAheadBatch> idleBatches = new ArrayList<>();
 
     /** It does not change once it is complete, so batches share it. */
@@ -69,7 +74,9 @@ public final class ReadAhead implements AutoCloseable {
             WorkQueue queue,
             SegmentFiles files,
             RecordCache cache,
-            ChangeBuffer buffer) {
+            ChangeBuffer buffer,
+            CustomerIndex index) {
+        this.index = index;
         this.queue = queue;
         this.files = files;
         this.cache = cache;
@@ -99,6 +106,7 @@ public final class ReadAhead implements AutoCloseable {
     /** Reads a customer that no request has missed yet. */
     public void addCustomer(Customer customer) {
         if (!cache.mayHaveEntries(customer) && isSmall(customer)) {
+            customer.addPin();
             waitingCustomers.add(customer);
             submitBatches();
         }
@@ -157,6 +165,7 @@ public final class ReadAhead implements AutoCloseable {
         if ((isSampling() || sample.predictsSeveralMisses())
                 && waitingCustomers.size() < sampleSize * WAITING_CUSTOMERS_PER_SAMPLED_READ
                 && isSmall(customer)) {
+            customer.addPin();
             waitingCustomers.add(customer);
         }
         submitBatches();
@@ -169,6 +178,8 @@ public final class ReadAhead implements AutoCloseable {
                 Customer customer = waitingCustomers.remove();
                 if (isSmall(customer)) {
                     batch.addCustomer(customer);
+                } else {
+                    index.removePin(customer);
                 }
             }
             AccessSample batchSample = sample;
@@ -182,6 +193,7 @@ public final class ReadAhead implements AutoCloseable {
     private void finishBatch(ReadAheadBatch batch, AccessSample batchSample) {
         runningBatchCount--;
         cachedCustomerCount += batch.cacheRecords(cache, lookups, buffer, batchSample);
+        batch.releaseCustomers(index);
         idleBatches.add(batch);
         submitBatches();
     }

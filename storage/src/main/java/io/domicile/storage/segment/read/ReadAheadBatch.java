@@ -11,6 +11,7 @@ import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerIndex;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import io.domicile.storage.segment.run.MergingCursor;
@@ -110,10 +111,15 @@ final class ReadAheadBatch {
                 cachedCount++;
             }
         }
-        customers.clear();
         Arrays.fill(bytes, 0, usedBytes, (byte) 0);
         usedBytes = 0;
         return cachedCount;
+    }
+
+    /** Unpins and removes the customers. */
+    void releaseCustomers(CustomerIndex index) {
+        customers.forEach(runs -> index.removePin(runs.customer));
+        customers.clear();
     }
 
     private void putRecords(LoadedRuns runs, RecordCache cache, AccessSample sample) {

@@ -107,12 +107,7 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
-        Customer customer = index.find(digestHigh, digestLow);
-        if (customer == null || !customer.isPresent()) {
-            return false;
-        }
-        headerCache.readHeader(customer, salvageReader, target);
-        return true;
+        return headerCache.readHeader(digestHigh, digestLow, salvageReader, target);
     }
 
     public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
@@ -132,8 +127,7 @@ public final class RecordReader implements AutoCloseable {
     }
 
     private boolean findRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
-        Customer customer = findIntactCustomer(digestHigh, digestLow);
-        if (customer == null) {
+        if (!hasIntactCustomer(digestHigh, digestLow)) {
             return false;
         }
         readCount++;
@@ -141,31 +135,34 @@ public final class RecordReader implements AutoCloseable {
         if (readAhead.isSampling() && RecordCache.isCacheable(key)) {
             readAhead.sampleKey(keyHash);
         }
-        if (cache.readRecord(customer, key, keyHash, target)) {
+        if (cache.readRecord(digestHigh, digestLow, key, keyHash, target)) {
             return !target.isDeleted();
         }
-        KeyFilters.Result filtered = cache.getKeyFilters().testKey(customer, keyHash);
-        return filtered != KeyFilters.Result.ABSENT
-                && readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
+        KeyFilters.Result filtered = cache.getKeyFilters().testKey(digestHigh, digestLow, keyHash);
+        if (filtered == KeyFilters.Result.ABSENT) {
+            return false;
+        }
+        Customer customer = index.findOrAdd(digestHigh, digestLow);
+        return readLayers(customer, false, () -> loadRecord(customer, key, keyHash, filtered, target));
     }
 
     public ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> pageVisitor) {
         Predicate<RecordView> visitor = hasReadLimit ? record -> pageVisitor.test(chargeRecord(record)) : pageVisitor;
-        Customer customer = findIntactCustomer(digestHigh, digestLow);
-        if (customer == null) {
+        if (!hasIntactCustomer(digestHigh, digestLow)) {
             return ScanStatus.COMPLETE;
         }
         readCount++;
         try {
-            if (!scan.startsAtGreatestKey()) {
-                missCount++;
-                return scanLayers(customer, () -> scanPage(customer, scan, visitor));
-            } else if (!scanCachedRecords(customer, scan, visitor)) {
-                missCount++;
-                recordMiss(customer);
-                return scanLayers(customer, () -> scanOlderRecords(customer, scan, visitor));
+            if (scan.startsAtGreatestKey() && scanCachedRecords(digestHigh, digestLow, scan, visitor)) {
+                return ScanStatus.COMPLETE;
             }
-            return ScanStatus.COMPLETE;
+            missCount++;
+            Customer customer = index.findOrAdd(digestHigh, digestLow);
+            return scanLayers(
+                    customer,
+                    () -> scan.startsAtGreatestKey()
+                            ? scanOlderRecords(customer, scan, visitor)
+                            : scanPage(customer, scan, visitor));
         } finally {
             scannedRecord.clear();
         }
@@ -232,8 +229,8 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
-        Customer customer = index.find(digest);
-        if (customer == null || !customer.isPresent()) {
+        Customer customer = index.findVisible(digest);
+        if (customer == null) {
             return true;
         }
         boolean isReadable = readLayers(
@@ -247,8 +244,8 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public boolean hasDelta(Digest digest, long baseSequence) {
-        Customer customer = index.find(digest);
-        if (customer == null || !customer.isPresent() || customer.isDamaged()) {
+        Customer customer = index.findVisible(digest);
+        if (customer == null || customer.isDamaged()) {
             return false;
         }
         return scanner.hasDelta(customer, baseSequence);
@@ -315,12 +312,12 @@ public final class RecordReader implements AutoCloseable {
     }
 
     /** Returns whether the scan has ended. */
-    private boolean scanCachedRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+    private boolean scanCachedRecords(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> visitor) {
         if (readAhead.isSampling()) {
             readAhead.sampleScan(scan);
         }
         NewestRecords newest = cache.getNewestRecords();
-        newest.beginScan(customer, scan.getPrefix());
+        newest.beginScan(digestHigh, digestLow, scan.getPrefix());
         while (newest.readNext(scannedRecord)) {
             if (!visitor.test(scannedRecord)) {
                 return true;
@@ -331,6 +328,7 @@ public final class RecordReader implements AutoCloseable {
 
     /** Continues after {@link #scanCachedRecords}, and caches the records of both. */
     private Outcome scanOlderRecords(Customer customer, ScanView scan, Predicate<RecordView> visitor) {
+        recordMiss(customer);
         NewestRecords newest = cache.getNewestRecords();
         byte[] prefix = scan.getPrefix().toByteArray();
         byte[] toKey = newest.getLeastKey(appendByte(prefix, RecordStore.SYSTEM_KEY_PREFIX));
@@ -354,6 +352,7 @@ public final class RecordReader implements AutoCloseable {
         if (openReadCount++ == 0) {
             extentReader.releaseBlocks();
         }
+        customer.addPin();
         try {
             return read.getAsBoolean();
         } catch (MissException miss) {
@@ -363,6 +362,7 @@ public final class RecordReader implements AutoCloseable {
             throw markDamaged(customer, e);
         } finally {
             openReadCount--;
+            index.removePin(customer);
         }
     }
 
@@ -373,11 +373,15 @@ public final class RecordReader implements AutoCloseable {
     }
 
     private @Nullable Customer findIntactCustomer(long digestHigh, long digestLow) {
-        Customer customer = index.find(digestHigh, digestLow);
-        if (customer != null && customer.isDamaged()) {
+        return hasIntactCustomer(digestHigh, digestLow) ? index.findVisible(digestHigh, digestLow) : null;
+    }
+
+    /** Loads no customer, so a read that the record cache answers allocates nothing. */
+    private boolean hasIntactCustomer(long digestHigh, long digestLow) {
+        if (damage.isDamaged(digestHigh, digestLow)) {
             throw new DamagedCustomerException();
         }
-        return customer != null && customer.isPresent() ? customer : null;
+        return index.isVisible(digestHigh, digestLow);
     }
 
     /** With data larger than memory, what a read-ahead caches would only evict records that requests have read. */

@@ -8,8 +8,8 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,10 +21,14 @@ class HeaderCacheTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 20})
     void receiptsFillTheCacheUpToItsSize(int updateCount) {
-        HeaderCache cache = new HeaderCache(SegmentStoreSettings.DEFAULT.withCacheBytes(CACHE_BYTES, 0));
-        List<Customer> customers = IntStream.range(0, 2_000)
-                .mapToObj(index -> new Customer(index, index))
-                .toList();
+        SegmentStoreSettings settings = SegmentStoreSettings.DEFAULT.withCacheBytes(CACHE_BYTES, 0);
+        CustomerIndex index = new CustomerIndex(settings);
+        HeaderCache cache = new HeaderCache(settings, index);
+        List<Customer> customers = new ArrayList<>();
+        for (int number = 0; number < 2_000; number++) {
+            customers.add(index.findOrAdd(Long.reverse(number), number));
+            customers.getLast().addPin();
+        }
         Move.Builder move =
                 Move.newBuilder().setReceipt(Signed.newBuilder().setBody(ByteString.copyFrom(new byte[RECEIPT_BYTES])));
 
@@ -41,9 +45,9 @@ class HeaderCacheTest {
         }
 
         long cachedCount = customers.stream()
-                .filter(customer -> HeaderCache.findHeader(customer) != null)
+                .filter(customer -> cache.findHeader(customer) != null)
                 .count();
         assertThat(cachedCount * RECEIPT_BYTES).isBetween(CACHE_BYTES / 2L, (long) CACHE_BYTES);
-        assertThat(HeaderCache.findHeader(customers.getLast())).isNotNull();
+        assertThat(cache.findHeader(customers.getLast())).isNotNull();
     }
 }

@@ -1,0 +1,203 @@
+package io.domicile.storage.segment.index;
+
+import static com.google.protobuf.CodedInputStream.decodeZigZag64;
+import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
+
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.memtable.ChangeRing;
+import io.domicile.storage.segment.table.Entries;
+import io.domicile.storage.segment.table.PageMemory;
+
+/**
+ * Reads and writes the payload of an index entry: the lengths of the header (4 bytes) and of the state (4), the header and the
+ * state as {@link PackedFields}, and the addresses of the live and the dead extents (8 each). The <em>state</em> is what an idle
+ * {@link Customer} holds. While the customer is loaded, its handle replaces the state's lengths, and the header ends the payload.
+ */
+final class EntryCodec {
+    private static final int MAX_INITIAL_PAYLOAD_BYTES = 64;
+
+    private static final int STATE_LENGTHS_OFFSET = 4;
+    private static final int FIELDS_OFFSET = 8;
+
+    // The fields of the header. Two of its times are stored as the difference from an estimate.
+    private static final int SEQUENCE = 0;
+    private static final int GENERATION_AND_ATTRIBUTES = 1;
+    private static final int VERSION = 2;
+    private static final int WATERMARK = 3;
+    private static final int LATEST_REQUEST = 4;
+    private static final int REQUEST_OFFSET = 5;
+    private static final int COMMIT_TIME = 6;
+    private static final int CLOCK_READING = 7;
+
+    // The fields of the state.
+    private static final int FLAGS = 0;
+    private static final int DESCRIPTOR = 1;
+    private static final int EXTENT_COUNT = 2;
+    private static final int DEAD_EXTENT_COUNT = 3;
+    private static final int CACHE_ENTRIES = 4;
+    private static final int LAST_CHANGE_POSITION = 5;
+    private static final int SHADOWED_BYTES = 6;
+    private static final int DELTA_FLOOR = 7;
+
+    private static final long MICROS_PER_MILLI = 1_000;
+
+    /** These two rotations make the bits that are usually zero the leading ones. */
+    private static final int DESCRIPTOR_ROTATION = 40;
+
+    private static final int CACHE_ENTRIES_ROTATION = 13;
+
+    private final PageMemory memory;
+    private final Entries entries;
+    private final long[] fields = new long[PackedFields.FIELD_COUNT];
+    private int lastPayloadBytes = FIELDS_OFFSET;
+
+    EntryCodec(PageMemory memory, Entries entries) {
+        this.memory = memory;
+        this.entries = entries;
+    }
+
+    /** Copies the numbers of the header to {@code target}, and returns {@link Customer#attributes}. */
+    int readHeader(int entry, HeaderView target) {
+        long address = entries.getPayloadAddress(entry);
+        PackedFields.readFields(memory, address + FIELDS_OFFSET, memory.getInt(address), fields);
+        target.setSequence(fields[SEQUENCE])
+                .setGeneration((int) (fields[GENERATION_AND_ATTRIBUTES] >>> Integer.SIZE))
+                .setVersion(fields[VERSION])
+                .setWatermarkMillis(fields[WATERMARK])
+                .setLatestRequestMillis(fields[LATEST_REQUEST])
+                .setRequestOffsetMillis(
+                        decodeZigZag64(fields[REQUEST_OFFSET]) + fields[LATEST_REQUEST] - fields[WATERMARK])
+                .setCommitTime(decodeZigZag64(fields[COMMIT_TIME]) + fields[LATEST_REQUEST] * MICROS_PER_MILLI)
+                .setClockReading(fields[CLOCK_READING]);
+        return (int) fields[GENERATION_AND_ATTRIBUTES];
+    }
+
+    long readSequence(int entry) {
+        long address = entries.getPayloadAddress(entry);
+        return readHeaderField(address, SEQUENCE);
+    }
+
+    /** Writes the numbers of {@code header}, and the attributes of a loaded customer. */
+    void writeHeader(Customer customer, HeaderView header) {
+        fields[SEQUENCE] = header.getSequence();
+        fields[GENERATION_AND_ATTRIBUTES] =
+                ((long) header.getGeneration() << Integer.SIZE) | Integer.toUnsignedLong(customer.attributes);
+        fields[VERSION] = header.getVersion();
+        fields[WATERMARK] = header.getWatermarkMillis();
+        fields[LATEST_REQUEST] = header.getLatestRequestMillis();
+        fields[REQUEST_OFFSET] =
+                encodeZigZag64(header.getRequestOffsetMillis() - fields[LATEST_REQUEST] + fields[WATERMARK]);
+        fields[COMMIT_TIME] = encodeZigZag64(header.getCommitTime() - fields[LATEST_REQUEST] * MICROS_PER_MILLI);
+        fields[CLOCK_READING] = header.getClockReading();
+        int lengths = PackedFields.computeLengths(fields);
+        int payloadBytes = FIELDS_OFFSET + PackedFields.sumLengths(lengths);
+        if (payloadBytes > entries.getPayloadCapacity(customer.entry)) {
+            customer.entry = entries.resizeEntry(customer.entry, payloadBytes);
+        }
+        long address = entries.getPayloadAddress(customer.entry);
+        memory.putInt(address, lengths);
+        PackedFields.writeFields(memory, address + FIELDS_OFFSET, lengths, fields);
+    }
+
+    /** Predicts the size of a new entry, since consecutive customers are often alike. */
+    int estimatePayloadBytes() {
+        return Math.min(lastPayloadBytes, MAX_INITIAL_PAYLOAD_BYTES);
+    }
+
+    /** Gives a new entry an empty header and state. */
+    void clearPayload(int entry) {
+        long address = entries.getPayloadAddress(entry);
+        memory.putLong(address, 0);
+    }
+
+    int readHandle(int entry) {
+        long address = entries.getPayloadAddress(entry);
+        return memory.getInt(address + STATE_LENGTHS_OFFSET);
+    }
+
+    /** Moves the state from the entry of a new {@code customer} into that object. */
+    void loadState(Customer customer, int handle) {
+        long address = entries.getPayloadAddress(customer.entry);
+        long generationAndAttributes = readHeaderField(address, GENERATION_AND_ATTRIBUTES);
+        customer.generation = (int) (generationAndAttributes >>> Integer.SIZE);
+        customer.attributes = (int) generationAndAttributes;
+        customer.sequence = readHeaderField(address, SEQUENCE);
+
+        int lengths = memory.getInt(address + STATE_LENGTHS_OFFSET);
+        long stateAddress = getStateAddress(address);
+        PackedFields.readFields(memory, stateAddress, lengths, fields);
+        long extentsAddress = stateAddress + PackedFields.sumLengths(lengths);
+        customer.flags = (int) fields[FLAGS];
+        customer.descriptor = Long.rotateRight(fields[DESCRIPTOR], DESCRIPTOR_ROTATION);
+        customer.extents = readExtents(extentsAddress, (int) fields[EXTENT_COUNT]);
+        customer.deadExtents = readExtents(
+                extentsAddress + (long) Long.BYTES * customer.extents.length, (int) fields[DEAD_EXTENT_COUNT]);
+        customer.setCacheEntries(Long.rotateRight(fields[CACHE_ENTRIES], CACHE_ENTRIES_ROTATION));
+        customer.lastChangePosition = fields[LAST_CHANGE_POSITION] + ChangeRing.NO_POSITION;
+        customer.setShadowedBytes(fields[SHADOWED_BYTES]);
+        customer.setDeltaFloorSequence(fields[DELTA_FLOOR]);
+        memory.putInt(address + STATE_LENGTHS_OFFSET, handle);
+        entries.setLoaded(customer.entry, true);
+    }
+
+    /** Moves the state of an idle customer into its entry, or returns false if no entry is large enough. */
+    boolean tryStoreState(Customer customer) {
+        fields[FLAGS] = customer.flags;
+        fields[DESCRIPTOR] = Long.rotateLeft(customer.descriptor, DESCRIPTOR_ROTATION);
+        fields[EXTENT_COUNT] = customer.extents.length;
+        fields[DEAD_EXTENT_COUNT] = customer.deadExtents.length;
+        fields[CACHE_ENTRIES] = Long.rotateLeft(customer.getCacheEntries(), CACHE_ENTRIES_ROTATION);
+        fields[LAST_CHANGE_POSITION] = customer.lastChangePosition - ChangeRing.NO_POSITION;
+        fields[SHADOWED_BYTES] = customer.getShadowedBytes();
+        fields[DELTA_FLOOR] = customer.getDeltaFloorSequence();
+        int lengths = PackedFields.computeLengths(fields);
+
+        long address = entries.getPayloadAddress(customer.entry);
+        int headerEnd = FIELDS_OFFSET + PackedFields.sumLengths(memory.getInt(address));
+        int stateEnd = headerEnd + PackedFields.sumLengths(lengths);
+        long payloadBytes = stateEnd + Long.BYTES * (fields[EXTENT_COUNT] + fields[DEAD_EXTENT_COUNT]);
+        if (payloadBytes > entries.getMaxPayloadBytes()) {
+            return false;
+        }
+        lastPayloadBytes = (int) payloadBytes;
+        entries.setLoaded(customer.entry, false);
+        address = entries.getPayloadAddress(entries.resizeEntry(customer.entry, lastPayloadBytes));
+        memory.putInt(address + STATE_LENGTHS_OFFSET, lengths);
+        PackedFields.writeFields(memory, address + headerEnd, lengths, fields);
+        writeExtents(address + stateEnd, customer.extents);
+        writeExtents(address + stateEnd + (long) Long.BYTES * customer.extents.length, customer.deadExtents);
+        return true;
+    }
+
+    /** The customer is not loaded. */
+    boolean hasDescriptor(int entry) {
+        long address = entries.getPayloadAddress(entry);
+        return PackedFields.readField(
+                        memory, getStateAddress(address), memory.getInt(address + STATE_LENGTHS_OFFSET), DESCRIPTOR)
+                != Address.NONE;
+    }
+
+    private long readHeaderField(long address, int index) {
+        return PackedFields.readField(memory, address + FIELDS_OFFSET, memory.getInt(address), index);
+    }
+
+    private long getStateAddress(long address) {
+        return address + FIELDS_OFFSET + PackedFields.sumLengths(memory.getInt(address));
+    }
+
+    private long[] readExtents(long address, int count) {
+        long[] extents = count == 0 ? Runs.EMPTY : new long[count];
+        for (int index = 0; index < count; index++) {
+            extents[index] = memory.getLong(address + (long) Long.BYTES * index);
+        }
+        return extents;
+    }
+
+    private void writeExtents(long address, long[] extents) {
+        for (int index = 0; index < extents.length; index++) {
+            memory.putLong(address + (long) Long.BYTES * index, extents[index]);
+        }
+    }
+}

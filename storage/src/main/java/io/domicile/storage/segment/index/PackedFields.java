@@ -1,0 +1,63 @@
+package io.domicile.storage.segment.index;
+
+import io.domicile.storage.segment.table.PageMemory;
+
+/**
+ * Eight unsigned integers without their leading zero bytes, in little-endian order. A separate {@code int} has their <em>lengths</em>,
+ * in 4 bits each. Unlike varints they need no branches. The 8 bytes behind them must be accessible.
+ */
+final class PackedFields {
+    static final int FIELD_COUNT = 8;
+
+    private static final int LENGTH_BITS = 4;
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+    private static final int LOW_NIBBLES = 0x0F0F_0F0F;
+    private static final int BYTE_SUM_MULTIPLIER = 0x0101_0101;
+
+    private PackedFields() {}
+
+    static int computeLengths(long[] fields) {
+        int lengths = 0;
+        for (int index = 0; index < FIELD_COUNT; index++) {
+            lengths |= (Long.BYTES - Long.numberOfLeadingZeros(fields[index]) / Byte.SIZE) << (index * LENGTH_BITS);
+        }
+        return lengths;
+    }
+
+    static int sumLengths(int lengths) {
+        int pairSums = (lengths & LOW_NIBBLES) + ((lengths >>> LENGTH_BITS) & LOW_NIBBLES);
+        return (pairSums * BYTE_SUM_MULTIPLIER) >>> (Integer.SIZE - Byte.SIZE);
+    }
+
+    static long readField(PageMemory memory, long address, int lengths, int index) {
+        int shift = index * LENGTH_BITS;
+        return memory.getLong(address + sumLengths(lengths & ((1 << shift) - 1)))
+                & computeMask((lengths >>> shift) & LENGTH_MASK);
+    }
+
+    static void readFields(PageMemory memory, long address, int lengths, long[] fields) {
+        long fieldAddress = address;
+        for (int index = 0; index < FIELD_COUNT; index++) {
+            int length = (lengths >>> (index * LENGTH_BITS)) & LENGTH_MASK;
+            fields[index] = memory.getLong(fieldAddress) & computeMask(length);
+            fieldAddress += length;
+        }
+    }
+
+    /** Changes no byte behind the fields. */
+    static void writeFields(PageMemory memory, long address, int lengths, long[] fields) {
+        long followingBytes = memory.getLong(address + sumLengths(lengths));
+        long fieldAddress = address;
+        for (int index = 0; index < FIELD_COUNT; index++) {
+            memory.putLong(fieldAddress, fields[index]);
+            fieldAddress += (lengths >>> (index * LENGTH_BITS)) & LENGTH_MASK;
+        }
+        memory.putLong(fieldAddress, followingBytes);
+    }
+
+    /** It shifts twice, because a shift by 64 bits has no effect. */
+    private static long computeMask(int byteCount) {
+        int halfBitCount = byteCount * (Byte.SIZE / 2);
+        return ~(-1L << halfBitCount << halfBitCount);
+    }
+}

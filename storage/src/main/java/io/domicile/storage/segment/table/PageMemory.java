@@ -1,0 +1,212 @@
+package io.domicile.storage.segment.table;
+
+import io.domicile.storage.disk.NativeMemory;
+import io.domicile.storage.disk.NativeMemory.Allocation;
+import io.domicile.storage.disk.WorkQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages of equal size, in the <em>frames</em> of native slabs. The page in the last frame moves into a freed one, so the used
+ * frames have no gaps and free memory returns to the system.
+ *
+ * <p>A <em>reference</em> is a page's number and an offset in units of {@link #ALIGNMENT_BYTES}. An <em>address</em> is a
+ * native one, which is valid until the next {@link #freePage}. Accesses are not checked against the slabs, because those checks
+ * cost more than the accesses, and keep the processor from overlapping cache misses.
+ */
+// An access that throws has touched no memory, so the fences need no finally block.
+@SuppressWarnings("ReachabilityFenceUsage")
+public final class PageMemory implements AutoCloseable {
+    static final int ALIGNMENT_BYTES = 8;
+
+    private static final int FRAMES_PER_SLAB = 32;
+
+    /** An access through it throws. */
+    private static final long INVALID_ADDRESS = Long.MIN_VALUE;
+
+    @SuppressWarnings("restricted") // Every address comes from getAddress.
+    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
+    private static final VarHandle INTS = ValueLayout.JAVA_INT_UNALIGNED.varHandle();
+    private static final VarHandle LONGS =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
+
+    private final int pageBytes;
+    private final int referenceShift;
+    private final IntArrayList pagesByFrame = new IntArrayList();
+    private final IntArrayList freePages = new IntArrayList();
+
+    /** At most the last one is unused. */
+    private final List<Allocation> slabs = new ArrayList<>();
+
+    /** Page 0 does not exist, so no reference is 0. */
+    private long[] addressesByPage = {INVALID_ADDRESS};
+
+    private @Nullable WorkQueue populationQueue;
+    private boolean isPopulating;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchAddresses}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    /** {@code pageBytes} is a power of two. */
+    public PageMemory(int pageBytes) {
+        this.pageBytes = pageBytes;
+        referenceShift = Integer.numberOfTrailingZeros(pageBytes / ALIGNMENT_BYTES);
+    }
+
+    /** The first access to a huge page can stall for milliseconds. From now on, the thread of {@code queue} makes it in advance. */
+    public void setPopulationQueue(WorkQueue queue) {
+        populationQueue = pageBytes * FRAMES_PER_SLAB >= NativeMemory.HUGE_PAGE_BYTES ? queue : null;
+    }
+
+    public long getAllocatedBytes() {
+        return (long) slabs.size() * FRAMES_PER_SLAB * pageBytes;
+    }
+
+    /** Leaves padding at the end of a page, so that 8 bytes can be accessed at any used address. */
+    int getUsablePageBytes() {
+        return pageBytes - Long.BYTES;
+    }
+
+    int getReference(int page, int offset) {
+        return (page << referenceShift) | (offset / ALIGNMENT_BYTES);
+    }
+
+    int getPage(int reference) {
+        return reference >>> referenceShift;
+    }
+
+    int getPageOffset(int reference) {
+        return (reference * ALIGNMENT_BYTES) & (pageBytes - 1);
+    }
+
+    long getAddress(int reference) {
+        return addressesByPage[reference >>> referenceShift] + getPageOffset(reference);
+    }
+
+    /** Returns the address of the last byte in the page of {@code address}. */
+    long getLastPageAddress(long address) {
+        return address | (pageBytes - 1);
+    }
+
+    int getByte(long address) {
+        byte value = (byte) BYTES.get(ADDRESS_SPACE, address);
+        // The garbage collector frees the slabs of an instance that was not closed.
+        Reference.reachabilityFence(this);
+        return value;
+    }
+
+    void putByte(long address, int value) {
+        BYTES.set(ADDRESS_SPACE, address, (byte) value);
+        Reference.reachabilityFence(this);
+    }
+
+    public int getInt(long address) {
+        int value = (int) INTS.get(ADDRESS_SPACE, address);
+        Reference.reachabilityFence(this);
+        return value;
+    }
+
+    public void putInt(long address, int value) {
+        INTS.set(ADDRESS_SPACE, address, value);
+        Reference.reachabilityFence(this);
+    }
+
+    /** The least significant byte is first. */
+    public long getLong(long address) {
+        long value = (long) LONGS.get(ADDRESS_SPACE, address);
+        Reference.reachabilityFence(this);
+        return value;
+    }
+
+    public void putLong(long address, long value) {
+        LONGS.set(ADDRESS_SPACE, address, value);
+        Reference.reachabilityFence(this);
+    }
+
+    void copyBytes(long sourceAddress, long targetAddress, int byteCount) {
+        MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, byteCount);
+        Reference.reachabilityFence(this);
+    }
+
+    /**
+     * Loads the first {@code count} addresses into the CPU cache. The shorter this
+     * loop is, the more of its misses the processor overlaps.
+     */
+    void prefetchAddresses(long[] addresses, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getByte(addresses[index]);
+        }
+        prefetchSink = sum;
+    }
+
+    /** Returns the number of a page with undefined bytes. */
+    int allocatePage() {
+        int frame = pagesByFrame.size();
+        int page = freePages.isEmpty() ? frame + 1 : freePages.popInt();
+        if (getPage(getReference(page, 0)) != page) {
+            throw new IllegalStateException("The customer index exceeds " + getAllocatedBytes() + " bytes");
+        }
+        if (countFreeFrames() == 0) {
+            slabs.add(allocateSlab());
+        }
+        addressesByPage = LongArrays.grow(addressesByPage, page + 1);
+        addressesByPage[page] =
+                slabs.get(frame / FRAMES_PER_SLAB).getAddress() + (long) (frame % FRAMES_PER_SLAB) * pageBytes;
+        pagesByFrame.add(page);
+        if (populationQueue != null && !isPopulating && countFreeFrames() < FRAMES_PER_SLAB / 2) {
+            isPopulating = true;
+            populationQueue.submit(this::allocateSlab, slab -> {
+                isPopulating = false;
+                slabs.add(slab);
+                freeUnusedSlabs();
+            });
+        }
+        return page;
+    }
+
+    void freePage(int page) {
+        int lastPage = pagesByFrame.popInt();
+        if (lastPage != page) {
+            copyBytes(addressesByPage[lastPage], addressesByPage[page], pageBytes);
+            addressesByPage[lastPage] = addressesByPage[page];
+            pagesByFrame.set(pagesByFrame.lastIndexOf(page), lastPage);
+        }
+        addressesByPage[page] = INVALID_ADDRESS;
+        freePages.add(page);
+        freeUnusedSlabs();
+    }
+
+    /** Frees the slabs. Each later use of a reference throws. */
+    @Override
+    public void close() {
+        addressesByPage = LongArrays.EMPTY_ARRAY;
+        slabs.forEach(Allocation::free);
+        slabs.clear();
+    }
+
+    private int countFreeFrames() {
+        return slabs.size() * FRAMES_PER_SLAB - pagesByFrame.size();
+    }
+
+    private Allocation allocateSlab() {
+        return NativeMemory.allocateAligned((long) pageBytes * FRAMES_PER_SLAB);
+    }
+
+    private void freeUnusedSlabs() {
+        while (countFreeFrames() >= 2 * FRAMES_PER_SLAB) {
+            slabs.removeLast().free();
+        }
+    }
+}
