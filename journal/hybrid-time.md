@@ -38,6 +38,20 @@ The last chunk carries the customer's time. So two fast regions of one jurisdict
 who moves. A limit on the adopted time would prevent that, but the order within a customer would then depend on wall clocks. Refusing such
 a move would make relocation depend on them. Deadlines must therefore use the median clock, and not the counter.
 
+## Closed time
+
+Ticks could follow a setting in the map. They follow demand instead: a reader's shard sets a flag in its heartbeats for 5 s. So a cluster
+without a reader logs none, whatever its settings, and a new reader waits for one heartbeat and one tick.
+
+The leader computes a tick's resolved time. A replica cannot, because a copy or a restart can put its store ahead of its log, so that an intent
+looks resolved too early. The leader does not search its pending changes for prepares, but stops at the first of them. That delays the resolved time
+by about one commit.
+
+The first planted bug let a tick pass a held change, and 200 seeds did not reveal it. A change that waits for a release is later than that release,
+so the old home's ticks already keep the closed time below it. The applied index matters for a change that was scrubbed, or replaced by a marker.
+
+Followers accept other entries without a customer into the log's reserve, which ticks would use up on a full disk. So ticks are admitted like writes.
+
 ## What the tests missed at first
 
 Four of eight scripted planted bugs went unnoticed: those of replay, checkpoints and merges. The catalog agents write about three times a

@@ -321,5 +321,6 @@ public final class Shard {
         components.logRetention.compactLogs();
         components.logRetention.updateReserve(components.clock.getNowMillis());
         components.markerRetention.tick();
+        components.tickProposer.proposeDueTicks();
     }
 }

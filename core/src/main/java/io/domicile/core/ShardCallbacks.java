@@ -10,6 +10,7 @@ import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.RejectionReason;
 import java.util.List;
@@ -64,13 +65,22 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
-    public void observeWallClock(Peer peer, long wallMillis) {
+    public void observeHeartbeat(Peer peer, Heartbeat heartbeat) {
+        ShardComponents components = shard.getComponents();
         if (peer.getRegion() >= 0) {
-            shard.getComponents()
+            components
                     .hybridClock
                     .getMedianClock()
-                    .addPeerSample(peer.getNodeId(), peer.getRegion(), wallMillis);
+                    .addPeerSample(peer.getNodeId(), peer.getRegion(), heartbeat.getSentAtWallMillis());
         }
+        if (heartbeat.getNeedsTicks()) {
+            components.tickProposer.receivePeerRequest();
+        }
+    }
+
+    @Override
+    public boolean needsTicks() {
+        return shard.getComponents().tickProposer.hasLocalRequest();
     }
 
     @Override

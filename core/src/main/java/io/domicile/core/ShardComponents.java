@@ -28,6 +28,7 @@ import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.Purger;
 import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.partition.Router;
+import io.domicile.core.partition.TickProposer;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
@@ -84,6 +85,7 @@ final class ShardComponents {
     final Customers customers;
     final Peers peers;
     final Partitions partitions;
+    final TickProposer tickProposer;
     final LogRetention logRetention;
     final MarkerRetention markerRetention;
     final ReplicaLifecycle lifecycle;
@@ -141,6 +143,7 @@ final class ShardComponents {
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
+        tickProposer = new TickProposer(clock, health, partitions);
         markerRetention = new MarkerRetention(clock, store, partitions);
         logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = createHeartbeats(network, callbacks);

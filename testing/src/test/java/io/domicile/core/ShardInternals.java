@@ -7,6 +7,10 @@ import io.domicile.protocol.Digest;
 public final class ShardInternals {
     private ShardInternals() {}
 
+    public static void requestTicks(Shard shard) {
+        shard.getComponents().tickProposer.requestTicks();
+    }
+
     public static Partition findPartition(Shard shard, Digest digest) {
         return shard.getComponents().partitions.find(digest);
     }

@@ -52,8 +52,11 @@ public final class Heartbeats {
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
         void observeIncarnations(Peer peer, RecoveryIdentity identity, HeartbeatReply reply);
 
-        /** A peer has sent a heartbeat when its wall clock showed {@code wallMillis}. */
-        void observeWallClock(Peer peer, long wallMillis);
+        /** A peer has sent its wall clock, and perhaps a request for ticks. */
+        void observeHeartbeat(Peer peer, Heartbeat heartbeat);
+
+        /** Returns whether this shard has a reader of closed times. */
+        boolean needsTicks();
 
         /** Returns why a node must never run on the disk that {@code reply} describes, or null if it may. */
         @Nullable
@@ -241,7 +244,7 @@ public final class Heartbeats {
             heartbeat.getEndedLineageIdsList().forEach(session::recordEndedLineage);
         }
         from.recordHeartbeat(heartbeat);
-        listener.observeWallClock(from, heartbeat.getSentAtWallMillis());
+        listener.observeHeartbeat(from, heartbeat);
         List<Long> otherDiskIds = listener.listOtherDiskIds(localShard.getNodeId(), localShard.getDiskId());
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
                 .setRound(heartbeat.getRound())
@@ -423,6 +426,7 @@ public final class Heartbeats {
                 .setSupportMillis(settings.supportMillis())
                 .setRequestRate(load.getLocalRate())
                 .setBacklogMillis(network.getBacklogMillis(peer.getNodeId()))
+                .setNeedsTicks(listener.needsTicks())
                 .setStaleSession(link.staleSession)
                 .addAllEndedLineageIds(peer.getDiskRecord().getEndedLineageIds())
                 .setTrusted(link.sharesPartition

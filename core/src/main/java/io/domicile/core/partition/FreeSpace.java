@@ -91,7 +91,8 @@ final class FreeSpace implements DiskCapacity {
     @Override
     public boolean hasLogCapacityFor(LogEntry entry) {
         ChangeView change = PartitionEntry.from(entry).getChange();
-        boolean isForCatalog = Digest.isCatalog(change.getDigestHigh(), change.getDigestLow());
+        boolean isForCatalog = PartitionEntry.from(entry).hasChange()
+                && Digest.isCatalog(change.getDigestHigh(), change.getDigestLow());
         return health.hasLogSpaceFor(isForCatalog ? LogPriority.CATALOG_EDIT : LogPriority.ADMITTED_CHANGE);
     }
 

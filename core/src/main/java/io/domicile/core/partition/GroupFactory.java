@@ -65,11 +65,12 @@ public final class GroupFactory {
                 Math.max(MIN_BACKLOG_ENTRY_COUNT, settings.chunkBytes() / TYPICAL_ENTRY_BYTES));
     }
 
-    PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier) {
-        return new PartitionLogs(groups, applier, partitions.getPrefetcher(), raftSettings.retainedLogBytes(), () -> {
-            counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
-            listener.compactLogs();
-        });
+    PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier, ClosedTimes closedTimes) {
+        return new PartitionLogs(
+                groups, applier, closedTimes, partitions.getPrefetcher(), raftSettings.retainedLogBytes(), () -> {
+                    counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
+                    listener.compactLogs();
+                });
     }
 
     void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry) {

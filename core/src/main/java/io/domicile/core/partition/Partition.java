@@ -34,6 +34,7 @@ public final class Partition {
     private final PartitionApplier applier;
     private final PartitionLogs logs;
     private final DueWork dueWork = new DueWork();
+    private final ClosedTimes closedTimes = new ClosedTimes(this);
     private final EntryFilter entryFilter;
     private final GapCopies gapCopies;
     private final HolderCheck holderCheck;
@@ -73,7 +74,7 @@ public final class Partition {
             groupsByHome[home] = groupFactory.createGroup(this, home, freeSpace);
             groups.add(groupsByHome[home]);
         }
-        logs = groupFactory.createLogs(groups, applier);
+        logs = groupFactory.createLogs(groups, applier, closedTimes);
         gapCopies = new GapCopies(clock, groups, applier.getHeldChanges());
         holderCheck = new HolderCheck(groups, replicas);
         applier.addSubscriber(new ShardSubscriber(groups, listener));
@@ -156,6 +157,10 @@ public final class Partition {
 
     public HybridClock getHybridClock() {
         return customers.getHybridClock();
+    }
+
+    public ClosedTimes getClosedTimes() {
+        return closedTimes;
     }
 
     public DueWork getDueWork() {

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.Tick;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,9 +97,22 @@ public final class PartitionEntry implements LogEntry {
         return change;
     }
 
-    /** Returns 0 for an entry without a change. */
+    @Nullable
+    Tick getTick() {
+        return controlEntry != null && controlEntry.hasTick() ? controlEntry.getTick() : null;
+    }
+
+    /** Returns 0 for an entry that is neither a change nor a tick. */
     long getCommitTime() {
-        return hasChange ? change.getHeader().getCommitTime() : 0;
+        if (hasChange) {
+            return change.getHeader().getCommitTime();
+        }
+        return controlEntry != null ? controlEntry.getTick().getTime() : 0;
+    }
+
+    @Override
+    public boolean isRefusable() {
+        return hasContents() || getTick() != null;
     }
 
     @Override
@@ -116,7 +130,6 @@ public final class PartitionEntry implements LogEntry {
         return controlEntry != null ? controlEntry.getHoldersList() : List.of();
     }
 
-    @Override
     public boolean hasContents() {
         return hasChange && change.hasMutations();
     }

@@ -5,6 +5,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Tick;
 import java.util.List;
 
 /** Passes the committed entries of a partition's three logs to its applier, and completes their proposals. */
@@ -12,6 +13,7 @@ final class PartitionLogs {
     private static final int COMPACTIONS_PER_RETAINED_LOG = 16;
 
     private final PartitionApplier applier;
+    private final ClosedTimes closedTimes;
     private final EntryPrefetcher prefetcher;
     private final Runnable logCompaction;
 
@@ -32,10 +34,12 @@ final class PartitionLogs {
     PartitionLogs(
             List<RaftGroup> groups,
             PartitionApplier applier,
+            ClosedTimes closedTimes,
             EntryPrefetcher prefetcher,
             long retainedLogBytes,
             Runnable logCompaction) {
         this.applier = applier;
+        this.closedTimes = closedTimes;
         this.prefetcher = prefetcher;
         this.logCompaction = logCompaction;
         compactionBytes = retainedLogBytes / COMPACTIONS_PER_RETAINED_LOG;
@@ -58,6 +62,17 @@ final class PartitionLogs {
         return Math.max(processedIndexes[group.getHome()], group.getBaseIndex());
     }
 
+    /** Returns the commit time of the first change of {@code group} that is not processed yet, or {@link Long#MAX_VALUE}. */
+    long findFirstPendingTime(RaftGroup group) {
+        for (long entryIndex = getProcessedIndex(group) + 1; entryIndex <= group.getLastIndex(); entryIndex++) {
+            PartitionEntry entry = new PartitionEntry().wrap(group.readEntry(entryIndex, new Slice()));
+            if (entry.hasChange()) {
+                return entry.getCommitTime();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     void applyCommitted(RaftGroup group) {
         int home = group.getHome();
         processedIndexes[home] = getProcessedIndex(group);
@@ -71,7 +86,10 @@ final class PartitionLogs {
             long entryIndex = ++processedIndexes[home];
             PartitionEntry entry = readEntry(group, entryIndex);
             appliedBytes += entry.getSizeBytes();
-            if (entry.hasChange()) {
+            Tick tick = entry.getTick();
+            if (tick != null) {
+                closedTimes.addTick(home, entryIndex, tick);
+            } else if (entry.hasChange()) {
                 processChange(group, entryIndex, entry.getChange());
             }
             proposals[home].complete(entryIndex);

@@ -177,7 +177,7 @@ final class Follower {
         while (entries.hasNext()) {
             LogEntry entry = entries.next();
             if (index >= log.getBaseIndex() && !log.contains(index + 1, entry.getTerm())) {
-                if (entry.hasContents() && !(acceptsContents && capacity.hasLogCapacityFor(entry))) {
+                if (entry.isRefusable() && !(acceptsContents && capacity.hasLogCapacityFor(entry))) {
                     break;
                 }
                 if (!acceptsChanges && entry.getOwnerKey() != 0) {

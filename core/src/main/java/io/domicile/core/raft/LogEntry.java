@@ -20,7 +20,7 @@ public interface LogEntry {
     List<Holder> getHolders();
 
     /** Returns whether a follower may refuse the entry for lack of {@link DiskCapacity}. */
-    boolean hasContents();
+    boolean isRefusable();
 
     /** Returns the well-distributed key by which {@link RaftGroup#filterEntries} finds the entry, or 0 for a control entry. */
     long getOwnerKey();

@@ -40,7 +40,7 @@ class EntryRingTest {
         }
 
         @Override
-        public boolean hasContents() {
+        public boolean isRefusable() {
             return true;
         }
 

@@ -56,7 +56,7 @@ record TestEntry(long term, String payload, Membership membership) implements Lo
     }
 
     @Override
-    public boolean hasContents() {
+    public boolean isRefusable() {
         return !payload.equals(CONTROL_PAYLOAD);
     }
 

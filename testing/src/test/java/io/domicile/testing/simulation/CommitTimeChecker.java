@@ -5,7 +5,6 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -85,13 +84,18 @@ final class CommitTimeChecker {
         private void checkEntry(Position position, Entry entry) {
             long previousTime = timesByPosition.getOrDefault(
                     new Position(position.partition(), position.home(), position.index() - 1), 0L);
-            long time = entry.hasChange() ? entry.getChange().getHeader().getCommitTime() : previousTime;
-            if (entry.hasChange()) {
+            long time = previousTime;
+            if (entry.hasChange() || entry.hasTick()) {
+                long entryTime = entry.hasTick()
+                        ? entry.getTick().getTime()
+                        : entry.getChange().getHeader().getCommitTime();
+                time = entryTime;
                 require(
                         time > previousTime,
                         Invariant.COMMIT_TIME,
-                        () -> machine + " logs commit time " + time + " after " + previousTime + " at " + position);
-                checkUpperBound(machine, entry.getChange());
+                        () -> machine + " logs commit time " + entryTime + " after " + previousTime + " at "
+                                + position);
+                checkUpperBound(machine, entry, time);
                 loggedTime = Math.max(loggedTime, time);
             }
             timesByPosition.put(position, time);
@@ -100,9 +104,11 @@ final class CommitTimeChecker {
     }
 
     /** A time may be ahead of the clocks only to follow an earlier time of its jurisdiction or its customer. */
-    private void checkUpperBound(Machine machine, Change change) {
-        Digest digest = new Digest(change.getDigestHigh(), change.getDigestLow());
-        long time = change.getHeader().getCommitTime();
+    private void checkUpperBound(Machine machine, Entry entry, long time) {
+        Digest digest = entry.hasChange()
+                ? new Digest(
+                        entry.getChange().getDigestHigh(), entry.getChange().getDigestLow())
+                : null;
         long highestTime = highestTimesByJurisdiction[machine.jurisdiction];
         if (time > Math.max(highestTime, highestTimesByCustomer.getOrDefault(digest, 0L)) + 1) {
             long maxTime = TimeUnit.MILLISECONDS.toMicros(computeMaxMedianMillis(machine.jurisdiction));
@@ -112,7 +118,9 @@ final class CommitTimeChecker {
                     () -> machine + " logs commit time " + time + ", but no two regions have reached " + maxTime);
         }
         highestTimesByJurisdiction[machine.jurisdiction] = Math.max(highestTime, time);
-        highestTimesByCustomer.merge(digest, time, Math::max);
+        if (digest != null && !digest.isCatalog()) {
+            highestTimesByCustomer.merge(digest, time, Math::max);
+        }
     }
 
     /** Returns the fastest correct wall clock, plus the highest error that two regions have ever had. */

@@ -2,18 +2,13 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
+import static io.domicile.testing.simulation.WorkChanges.getPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.core.ShardInternals;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.DueWork;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.PartitionEntry;
-import io.domicile.core.raft.Leader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Intent;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Work;
@@ -112,21 +107,8 @@ class DueWorkTest {
                 .build();
     }
 
-    /** Proposes a change at the idle leader in {@code eu-1}. A null {@code work} removes the customer's work. */
     private static void commitWork(FaultScript script, Digest digest, Work work) {
-        SimulatedShard shard = script.getNode(EU, 0).findShard(0);
-        shard.execute(() -> {
-            Partition partition = getPartition(script, shard.node);
-            CustomerHeader.Builder header = shard.store.getHeader(digest).toBuilder();
-            header.setSequence(header.getSequence() + 1).clearPlacement().clearWork();
-            Change change = Change.newBuilder()
-                    .setDigestHigh(digest.high())
-                    .setDigestLow(digest.low())
-                    .setHeader(work == null ? header : header.setWork(work))
-                    .build();
-            Leader leader = partition.getGroup(0).getLeader();
-            leader.propose(PartitionEntry.encodeChange(leader.getTerm(), partition.stampChange(change)));
-        });
+        WorkChanges.proposeWork(script, digest, _ -> work);
         script.runForMillis(300);
     }
 
@@ -145,9 +127,5 @@ class DueWorkTest {
                         .isEqualTo(home == expectedHome ? WORK.getIntent().getPrepareTime() : Long.MAX_VALUE);
             }
         }
-    }
-
-    private static Partition getPartition(FaultScript script, SimulatedNode node) {
-        return ShardInternals.findPartition(node.findShard(0).shard, script.customer.digest());
     }
 }

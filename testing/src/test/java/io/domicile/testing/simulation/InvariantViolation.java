@@ -10,6 +10,7 @@ final class InvariantViolation extends AssertionError {
         ONE_LEADER,
         REPLICAS_AGREE,
         COMMIT_TIME,
+        CLOSED_TIME,
         DURABILITY,
         RESIDENCY,
         NO_CONTENTS_IN_LOGS,

@@ -62,6 +62,11 @@ enum PlantedBug {
             "clock.getRecentMillis() + medianOffsetMillis",
             "clock.getWallMillis()",
             Invariant.COMMIT_TIME),
+    CLOSED_TIME_OF_ONE_GROUP(
+            "core.partition.ClosedTimes",
+            "Math.min(closedTime, findAppliedTime(group))",
+            "findAppliedTime(group)",
+            Invariant.CLOSED_TIME),
     COPY_MISSES_CONCURRENT_WRITE(
             "core.partition.Customers",
             "observer.observe(change)",

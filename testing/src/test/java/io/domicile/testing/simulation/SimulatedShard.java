@@ -97,7 +97,10 @@ final class SimulatedShard implements Network {
                         cluster.scenario.storeSettings(),
                         scheduler,
                         identity.untrusted()),
-                (digest, header) -> monitor.observeHeader(machine, shardName, digest, header),
+                (digest, header) -> {
+                    monitor.observeHeader(machine, shardName, digest, header);
+                    ClosedTimeChecker.checkHeader(environment, this, digest, header);
+                },
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction));
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         monitor.observeRestart(

@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
+import io.domicile.protocol.Topology;
 import io.domicile.testing.history.Call;
 import io.domicile.testing.history.HistoryChecker;
 import io.domicile.testing.history.Violation;
@@ -10,6 +11,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** One run: the workload under faults, then healing and the demand for progress, then the history check. */
 final class Simulation {
@@ -33,6 +35,7 @@ final class Simulation {
     }
 
     private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
+    private static final double TICK_PROBABILITY = 0.25;
     private static final double RESTORE_PROBABILITY = 0.15;
     private static final int RESTORE_FAULT_MILLIS = 3_000;
     private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
@@ -92,6 +95,11 @@ final class Simulation {
         ListingChecker listing =
                 new ListingChecker(cluster, customers.getFirst().issuer());
         listing.startListing();
+        SplittableRandom tickRandom = environment.createRandom("ticks");
+        if (Draws.drawChance(tickRandom, TICK_PROBABILITY)) {
+            ClosedTimeChecker.scheduleRequests(
+                    cluster, tickRandom.nextInt(Topology.REGION_COUNT), scenario.durationMillis());
+        }
         environment.events.runForMillis(scenario.durationMillis());
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
