@@ -45,6 +45,9 @@ final class RecoveryEvidence {
 
     private final Map<String, List<Topology.User>> revocationsByOrderId = new HashMap<>();
     private final Map<String, String> outcomes = new HashMap<>();
+    private final Map<String, MoveId> acceptedMovesByOrderId = new HashMap<>();
+    private final Map<String, String> destinationsByOrderId = new HashMap<>();
+    private final Set<String> abortOrderIds = new HashSet<>();
 
     RecoveryEvidence(Console console, Topology topology, String jurisdiction) {
         this.console = console;
@@ -99,8 +102,24 @@ final class RecoveryEvidence {
         return digests;
     }
 
-    /** Lists each customer's newest move with a receipt, if it led abroad. An audit log does not show a move's outcome. */
+    /** Lists each customer's newest move, if it led abroad. An audited move may have finished, unless its abort is audited too. */
     List<MoveId> listMovesAbroad() {
+        Set<MoveId> abortedMoves = new HashSet<>();
+        acceptedMovesByOrderId.forEach((id, moveId) -> {
+            if (abortOrderIds.contains(id)) {
+                abortedMoves.add(moveId);
+            }
+        });
+        destinationsByOrderId.forEach((id, region) -> {
+            MoveId moveId = acceptedMovesByOrderId.get(id);
+            if (moveId != null && !abortedMoves.contains(moveId)) {
+                boolean leadsHere = topology.findRegion(region)
+                        .filter(location -> location.jurisdiction().name().equals(jurisdiction))
+                        .isPresent();
+                (leadsHere ? newestAttemptsHere : newestAttemptsAbroad)
+                        .merge(moveId.digest(), moveId.attempt(), Math::max);
+            }
+        });
         return newestAttemptsAbroad.entrySet().stream()
                 .filter(move -> move.getValue() > newestAttemptsHere.getOrDefault(move.getKey(), 0))
                 .map(move -> new MoveId(move.getKey(), move.getValue()))
@@ -164,6 +183,14 @@ final class RecoveryEvidence {
         }
         if (entry.has("outcome")) {
             outcomes.put(id, entry.path("outcome").asText());
+            if (entry.hasNonNull("move_id")) {
+                acceptedMovesByOrderId.put(
+                        id, MoveId.parse(entry.path("move_id").asText()));
+            }
+        } else if (entry.at("/order/action").asText().equals("move")) {
+            destinationsByOrderId.put(id, entry.at("/order/destination").asText());
+        } else if (entry.at("/order/action").asText().equals("abort")) {
+            abortOrderIds.add(id);
         } else if (entry.at("/order/action").asText().equals("erase")) {
             if (!isLocalNode(entry.path("node").asText())) {
                 foreignOrderIds.add(id);

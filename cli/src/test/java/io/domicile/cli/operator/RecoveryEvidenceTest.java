@@ -3,6 +3,7 @@ package io.domicile.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.cli.console.Console;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,17 +25,47 @@ class RecoveryEvidenceTest {
                         formatRevocation("eu-5-0", "eu-5"),
                         formatRevocation("us-1-0", "us-1"),
                         formatRevocation("us-2-0", "us-4")));
-        RecoveryEvidence evidence = new RecoveryEvidence(
-                new Console(InputStream.nullInputStream(), System.out, System.err),
-                new Topology(
-                        "test", 1, 1, List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3)), List.of()),
-                "eu");
+        RecoveryEvidence evidence = createEvidence();
 
         evidence.readAuditLogs(auditLog);
 
         assertThat(evidence.listRevokedUsers())
                 .extracting(Topology.User::region)
                 .containsExactlyInAnyOrder("eu-1", "eu-4", "eu-5");
+    }
+
+    @Test
+    void listsAuditedMovesAbroadUnlessAbortedOrReversed(@TempDir Path directory) throws IOException {
+        String departed = "a".repeat(32);
+        String aborted = "b".repeat(32);
+        String returned = "c".repeat(32);
+        RecoveryEvidence evidence = createEvidence();
+
+        evidence.readAuditLogs(Files.write(
+                directory.resolve("audit.jsonl"),
+                List.of(
+                        formatAcceptedOrder("move", departed + "-1", "us-1"),
+                        formatAcceptedOrder("move", aborted + "-1", "us-1"),
+                        formatAcceptedOrder("abort", aborted + "-1", ""),
+                        formatAcceptedOrder("move", returned + "-1", "us-1"),
+                        formatAcceptedOrder("move", returned + "-2", "eu-1"))));
+
+        assertThat(evidence.listMovesAbroad()).containsExactly(MoveId.parse(departed + "-1"));
+    }
+
+    private static RecoveryEvidence createEvidence() {
+        return new RecoveryEvidence(
+                new Console(InputStream.nullInputStream(), System.out, System.err),
+                new Topology(
+                        "test", 1, 1, List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3)), List.of()),
+                "eu");
+    }
+
+    private static String formatAcceptedOrder(String action, String moveId, String destination) {
+        return """
+                {"format_version": 1, "id": "%1$s-%2$s", "order": {"action": "%1$s", "destination": "%3$s"}}
+                {"format_version": 1, "id": "%1$s-%2$s", "outcome": "accepted", "move_id": "%2$s"}
+                """.formatted(action, moveId, destination);
     }
 
     private static Topology.Jurisdiction createJurisdiction(String name, int firstNodeId) {
