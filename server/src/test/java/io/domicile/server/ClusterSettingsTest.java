@@ -92,6 +92,30 @@ class ClusterSettingsTest extends ClusterFixture {
     }
 
     @Test
+    void statusShowsNoServiceUntilANodeHasVerifiedItsSecret() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu", "us");
+        List.of("us-1-0", "us-2-0", "us-3-0").forEach(nodes::stopNode);
+        stopAndDeleteSettings(EU_NODES);
+        for (String node : EU_NODES) {
+            nodes.startNode(node);
+        }
+
+        String status = nodes.pollUntil(
+                        "eu-admin",
+                        "/v1/status",
+                        response -> response.statusCode() == 200
+                                && !response.body().contains("without a leader")
+                                && !response.body().contains("catching_up"))
+                .body();
+
+        assertThat(sendCreation()).isEqualTo(503);
+        assertThat(status).contains("\"serving\":false", "eu-1-0 waiting_for_peers", "/readyz");
+        nodes.startNode("us-1-0");
+        nodes.pollUntil("eu-admin", "/v1/status", response -> response.body().contains("\"problems\":[]"));
+        createCustomer();
+    }
+
+    @Test
     void emptyDiskRefusesClientsWithOtherOrderOfJurisdictionsOrRegions() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
         Topology.Jurisdiction reordered =

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /**
  * The state of one jurisdiction, as its shards report it.
  *
- * @param serving every group of customers has a leader that a majority of the regions follows
+ * @param serving every group of customers has a leader that a majority of the regions follows, and a node accepts clients
  * @param acceptsWrites it serves, and every partition has a reachable replica with free space in two regions,
  *     neither of which must finish a merge first, and no leader refuses writes because of a stalled disk
  * @param survivesRegionLoss it serves, and every group, including the catalog's, has a caught-up voter with free space
@@ -107,7 +107,11 @@ public record JurisdictionHealth(
                 .filter(each -> each.partition() != topology.getCatalogPartition())
                 .toList();
         int groupCount = topology.partitionCount() * Topology.REGION_COUNT;
-        boolean serving = leaderships.size() == groupCount;
+        boolean hasLeaders = leaderships.size() == groupCount;
+        boolean serving = hasLeaders
+                && !reports.stream()
+                        .flatMap(report -> report.status().stream())
+                        .allMatch(ShardStatus::getRefusesClients);
         boolean catalogAvailable = allLeaderships.size() - leaderships.size() == Topology.REGION_COUNT;
         return new JurisdictionHealth(
                 jurisdiction,
@@ -122,7 +126,8 @@ public record JurisdictionHealth(
                                 == (long) (groupCount + Topology.REGION_COUNT) * Topology.REGION_COUNT
                         && areAllVotersCaughtUp(members),
                 catalogAvailable,
-                !(serving && catalogAvailable) && RecoveryProcedure.isNeeded(topology, listAnswers(topology, reports)),
+                !(hasLeaders && catalogAvailable)
+                        && RecoveryProcedure.isNeeded(topology, listAnswers(topology, reports)),
                 reports.stream()
                         .flatMap(report -> report.status().stream())
                         .flatMap(status -> status.getRecovery().getWaitingForList().stream())
@@ -139,6 +144,11 @@ public record JurisdictionHealth(
                         .mapToInt(ShardStatus::getQuarantinedCustomerCount)
                         .sum(),
                 nodes);
+    }
+
+    /** Returns whether every group, including the catalog's, has a leader, even if no node accepts clients. */
+    boolean hasAllLeaders() {
+        return servingGroupCount == groupCount && catalogAvailable;
     }
 
     /** Returns whether it serves, and a full disk or a quarantined customer keeps it from having no problems. */
@@ -174,8 +184,10 @@ public record JurisdictionHealth(
                     "two regions may have lost state, so service needs 'region recover' to finish, with every other jurisdiction up");
         }
         awaitedJurisdictions.forEach(awaited -> problems.add("'region recover' waits for jurisdiction " + awaited));
-        if (!serving) {
+        if (servingGroupCount < groupCount) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
+        } else if (!serving) {
+            problems.add("no node accepts clients; /readyz says what each waits for");
         }
         if (serving && !survivesRegionLoss && problems.isEmpty()) {
             problems.add("replicas of removed nodes not rebuilt yet");

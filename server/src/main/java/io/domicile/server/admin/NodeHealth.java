@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * What the shards of one node report.
  *
- * @param state {@code up}, {@code catching_up}, {@code recovering} or {@code unreachable}
+ * @param state {@code up}, {@code waiting_for_peers}, {@code catching_up}, {@code recovering} or {@code unreachable}
  * @param diskFull the data volume has no space left
  * @param damagedCustomerCount the customers whose records the node is repairing from another replica
  * @param unrepairableCustomerCount those of them that are damaged on every replica
@@ -51,8 +51,10 @@ public record NodeHealth(
         } else if (groups.stream().anyMatch(GroupStatus::getRecovering)
                 || !hasOpenedAllReplicas(topology, node.id(), shards)) {
             state = "recovering";
+        } else if (!groups.stream().allMatch(GroupStatus::getCaughtUp)) {
+            state = "catching_up";
         } else {
-            state = groups.stream().allMatch(GroupStatus::getCaughtUp) ? UP : "catching_up";
+            state = shards.stream().anyMatch(ShardStatus::getRefusesClients) ? "waiting_for_peers" : UP;
         }
         return new NodeHealth(
                 node.name(),

@@ -36,13 +36,13 @@ public final class RecoveryGuard {
             // Without that map, the survey takes removed nodes for ones that may return, and finds no need for a
             // recovery.
             requireArgument(
-                    order.getIncarnation() == 0 && !(health.serving() && health.catalogAvailable()),
+                    order.getIncarnation() == 0 && !health.hasAllLeaders(),
                     "map_json needs incarnation 0, and a jurisdiction that does not serve");
             return;
         }
         // A recovery that one shard has accepted continues, although the need disappears in its course.
         if (statuses.stream().anyMatch(status -> status.getOrderedIncarnation() == order.getIncarnation())
-                && (order.getStart() || !health.serving() || !health.catalogAvailable())) {
+                && (order.getStart() || !health.hasAllLeaders())) {
             return;
         }
         requireArgument(health.needsRecovery(), "jurisdiction " + health.name() + " needs no recovery; see 'status'");

@@ -199,6 +199,7 @@ final class ClientSessions {
                 metrics.addCosts(shardIndex, status)
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())
+                        .setRefusesClients(!auditor.hasRevocations().getAsBoolean())
                         .setDiskFull(status.getDiskFull() || metrics.isDiskFull());
             }
         };
