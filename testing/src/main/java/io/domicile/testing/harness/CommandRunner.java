@@ -45,7 +45,8 @@ record CommandRunner(Path clusterDirectory) {
         long startNanos = System.nanoTime();
         while (true) {
             Result result = runCommand(arguments);
-            if (result.exitCode() == 0) {
+            // A repetition could hide a quarantine that ends by itself. The caller checks the listed customers.
+            if (result.exitCode() == 0 || result.stderr().contains("customers_quarantined")) {
                 return result.parseOutput();
             }
             if (System.nanoTime() - startNanos > FaultTest.RECOVERY_TIMEOUT.toNanos()) {

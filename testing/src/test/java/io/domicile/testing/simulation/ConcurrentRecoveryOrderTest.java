@@ -189,6 +189,7 @@ class ConcurrentRecoveryOrderTest {
                 .toList();
         for (Backup backup : backups) {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(backup.jurisdiction());
+            operator.reportedLostCustomers.clear();
             operator.start();
         }
         script.waitUntil(() -> Stream.of(backups)
@@ -266,7 +267,7 @@ class ConcurrentRecoveryOrderTest {
     private static void checkHintsAndReports(FaultScript script, int home) {
         for (int jurisdiction : List.of(EU, US, BR)) {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(jurisdiction);
-            assertThat(operator.listLostCustomers())
+            assertThat(operator.collectReportedLostCustomers())
                     .as("lost in %s", Scenario.JURISDICTIONS.get(jurisdiction))
                     .isEmpty();
             assertThat(operator.listReports())

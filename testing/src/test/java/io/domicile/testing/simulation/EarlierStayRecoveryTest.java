@@ -36,7 +36,7 @@ class EarlierStayRecoveryTest {
             assertThat(listUndoneMoves(script, US)).containsOnly(new MoveId(script.customer.digest(), 3).toString());
             QuarantineSteps.releaseUndoneMove(script, US);
             assertThat(script.read(US, "key")).isEqualTo("new");
-            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
+            assertThat(script.cluster.getRecoveryOperator(EU).collectReportedLostCustomers())
                     .isEmpty();
             script.waitForMoveReport(US, script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
             assertThat(script.read(EU, "key")).isEqualTo("new");
@@ -105,7 +105,7 @@ class EarlierStayRecoveryTest {
 
             QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
-            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+            assertThat(script.cluster.getRecoveryOperator(US).collectReportedLostCustomers())
                     .isEmpty();
         });
     }

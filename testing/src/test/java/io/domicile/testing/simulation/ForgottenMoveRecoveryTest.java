@@ -84,7 +84,7 @@ class ForgottenMoveRecoveryTest {
             QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
             assertThat(getHint(script, US)).isEqualTo("eu");
-            assertThat(script.cluster.getRecoveryOperator(US).listLostCustomers())
+            assertThat(script.cluster.getRecoveryOperator(US).collectReportedLostCustomers())
                     .isEmpty();
         });
     }
@@ -110,7 +110,7 @@ class ForgottenMoveRecoveryTest {
             script.recoverJurisdiction(US, endSourceLoss);
             endDestinationLoss.run();
 
-            assertThat(script.cluster.getRecoveryOperator(BR).listLostCustomers())
+            assertThat(script.cluster.getRecoveryOperator(BR).collectReportedLostCustomers())
                     .isEmpty();
             assertThat(getHint(script, BR)).isEqualTo("eu");
             assertThat(getHint(script, US)).isEqualTo("eu");

@@ -101,7 +101,7 @@ class LostArrivalRecoveryTest {
             assertThat(listUndoneMoves(script, EU)).containsOnly(new MoveId(script.customer.digest(), 2).toString());
             QuarantineSteps.releaseUndoneMove(script, EU);
             assertThat(script.read(EU, "key")).isEqualTo("old");
-            assertThat(script.cluster.getRecoveryOperator(EU).listLostCustomers())
+            assertThat(script.cluster.getRecoveryOperator(EU).collectReportedLostCustomers())
                     .isEmpty();
             checkErasureWaitsFor(script, EU, script.getNode(BR, 2)::release);
         });

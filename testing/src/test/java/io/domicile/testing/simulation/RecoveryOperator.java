@@ -40,6 +40,9 @@ final class RecoveryOperator {
     final List<Digest> foreignErasedDigests = new ArrayList<>();
     final List<MoveId> movesAbroad = new ArrayList<>();
 
+    /** The customers that were lost while the jurisdiction served, including those who were found afterwards. */
+    final Set<String> reportedLostCustomers = new HashSet<>();
+
     private final Cluster cluster;
     private final int jurisdiction;
     private final SplittableRandom random;
@@ -135,6 +138,12 @@ final class RecoveryOperator {
 
     List<String> listLostCustomers() {
         return listQuarantined(QuarantineReason.QUARANTINE_REASON_LOST);
+    }
+
+    /** Includes the customers that were lost at the end of a run, and no longer are. */
+    Set<String> collectReportedLostCustomers() {
+        reportedLostCustomers.addAll(listLostCustomers());
+        return reportedLostCustomers;
     }
 
     /** Hands {@code order} to the node's shards, each after its own delay. */
@@ -294,6 +303,7 @@ final class RecoveryOperator {
             if (isReconciling) {
                 return;
             }
+            reportedLostCustomers.addAll(listLostCustomers());
             cluster.environment.addCount("recoveries_finished", procedure == null ? 0 : 1);
             procedure = null;
             recoveryListener.run();

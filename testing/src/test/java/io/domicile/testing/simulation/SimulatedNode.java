@@ -265,6 +265,16 @@ final class SimulatedNode implements DiskListener {
 
     @Override
     public boolean requestFoundingConfirmation() {
+        // The default confirmation must not hide a refusal that has no cause.
+        Environment.require(
+                !confirmsFounding
+                        || hasRefusedFounding
+                        || cluster.nodes.stream()
+                                .filter(node -> node.machine.jurisdiction != machine.jurisdiction)
+                                .flatMap(node -> node.listDevices().stream())
+                                .anyMatch(disk -> disk.wasEverDistrusted),
+                Invariant.LIVENESS,
+                () -> machine + " needs a founding confirmation, although no foreign disk was ever distrusted");
         boolean isConfirmed = hasRefusedFounding && confirmsFounding;
         hasRefusedFounding = true;
         return isConfirmed;
