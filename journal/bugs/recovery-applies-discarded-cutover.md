@@ -31,3 +31,7 @@ for the sync. The fix missed [a learner that wins](recovery-by-learner-applies-d
 
 **Cost.** The first leader reads its uncommitted entries once more. If only one disk has a committed cutover, its records stay until the
 reconciliation, and the node logs that it closes a gap.
+
+**A false alarm of the simulator.** Seed 3728 of `a2dbf644` committed a cutover on two disks, replaced one of them, and distrusted the others. The recovery deferred that
+cutover as designed, and `ONE_HOME` reported two headers with one sequence number. The check now skips exactly that frozen header, and only if a disk has lost state since
+the cutover. It still counts the move as committed, so a source that served the customer again would fail. `repeatsCommittedCutoverThatOnlyOneDiskStillHas` has the script.

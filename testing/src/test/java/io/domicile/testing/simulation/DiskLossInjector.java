@@ -432,6 +432,7 @@ final class DiskLossInjector {
         node.lossCount++;
         unrecoveredNodes[jurisdiction] = node;
         int lossCount = ++lossCounts[jurisdiction];
+        cluster.monitor.observeDiskLoss(jurisdiction);
         events.scheduleMillis(downMillis + DETECTION_MILLIS, () -> pollRecovery(node, lossCount, List.of()));
     }
 

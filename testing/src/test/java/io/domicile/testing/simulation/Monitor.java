@@ -97,6 +97,11 @@ final class Monitor {
         };
     }
 
+    /** One disk of {@code jurisdiction} has lost state, so a committed entry may be left in only one log. */
+    void observeDiskLoss(int jurisdiction) {
+        trackers.forEach(tracker -> tracker.observeDiskLoss(jurisdiction));
+    }
+
     /** Returns the calls of the customers whose histories no loss has touched. */
     List<Call> selectIntactHistory(List<Call> history) {
         Set<String> lostIds = customers.stream()

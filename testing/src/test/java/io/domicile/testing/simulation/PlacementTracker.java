@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -39,6 +40,9 @@ final class PlacementTracker {
     private final CustomerHeader[] latestHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
     /** Unlike {@link #latestHeaders}, it includes those that only witness an erasure. */
     private final CustomerHeader[] storedHeaders = new CustomerHeader[Scenario.JURISDICTIONS.size()];
+
+    /** The value of {@link #latestHeaders} when a disk of the jurisdiction last lost state. */
+    private final CustomerHeader[] headersAtDiskLoss = new CustomerHeader[Scenario.JURISDICTIONS.size()];
 
     /** Has an entry from a jurisdiction's disaster until its recovery. */
     private final Map<Integer, SurvivorHeaders> survivorHeadersByJurisdiction = new HashMap<>();
@@ -172,6 +176,25 @@ final class PlacementTracker {
         }
     }
 
+    void observeDiskLoss(int jurisdiction) {
+        headersAtDiskLoss[jurisdiction] = latestHeaders[jurisdiction];
+    }
+
+    /**
+     * Returns whether a recovery keeps the customer frozen in place of a committed cutover that has lost a copy. The
+     * move still counts as committed, so the recovery must decide it the same way before it serves anything.
+     */
+    private boolean defersCutover(int jurisdiction, CustomerHeader header) {
+        CustomerHeader cutover = headersAtDiskLoss[jurisdiction];
+        Move move = cutover == null ? null : Moves.find(header.getPlacement(), cutover.getGeneration());
+        return move != null
+                && cutover.equals(latestHeaders[jurisdiction])
+                && header.getSequence() == cutover.getSequence()
+                && header.getPlacement().getResidence() == Residence.RESIDENCE_FROZEN
+                && move.getState() == MoveState.MOVE_STATE_CUTTING_OVER
+                && move.getDecisionSequence() == cutover.getSequence();
+    }
+
     void endLoss(int jurisdiction) {
         survivorHeadersByJurisdiction.remove(jurisdiction);
         unrecoveredMask &= ~TrackedMove.getJurisdictionMask(jurisdiction);
@@ -262,6 +285,10 @@ final class PlacementTracker {
         int jurisdiction = machine.jurisdiction;
         environment.trace(
                 TraceLevel.REQUESTS, () -> machine + " applies sequence " + header.getSequence() + " of " + customer);
+        if (defersCutover(jurisdiction, header)) {
+            environment.addCount("committed_cutovers_deferred", 1);
+            return;
+        }
         CustomerHeader other = headersBySequence.get(jurisdiction).putIfAbsent(header.getSequence(), header);
         require(
                 other == null || other.equals(header),

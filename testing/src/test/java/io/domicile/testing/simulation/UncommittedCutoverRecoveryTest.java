@@ -126,6 +126,31 @@ class UncommittedCutoverRecoveryTest {
         });
     }
 
+    /** No loss is accepted, so the simulator requires that the source never serves the customer again. */
+    @Test
+    void repeatsCommittedCutoverThatOnlyOneDiskStillHas() {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            waitForDestination(script, Residence.RESIDENCE_PREPARED);
+            script.getNode(EU, 2).holdDown(true);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            script.getNode(EU, 0).holdDown(true);
+            script.getNode(EU, 1).holdDown(true);
+            script.getNode(EU, 1).replaceDevice(true);
+            script.cluster.monitor.observeDiskLoss(EU);
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                node.markUntrusted();
+                node.release();
+            }
+
+            script.recoverJurisdiction(EU, () -> {});
+
+            assertThat(script.sumCounters(EU, "gaps_repaired")).isPositive();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.read(US, "key")).isEqualTo("old");
+        });
+    }
+
     /** Returns the attempt of the move. */
     private static int logUncommittedCutover(FaultScript script) {
         int attempt = script.startMove(EU, US);
