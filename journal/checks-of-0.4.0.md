@@ -1,0 +1,52 @@
+# Checks of 0.4.0
+
+A model that wrote none of the fixes ran these checks, following the manual. Each ran once, on nine local processes without
+emulated delays, on three cores of a shared machine. The builds were from `a2dbf644` to `174a3e94`, so the index was still on the heap.
+
+## Findings
+
+| Finding | Result |
+|---|---|
+| After a restore of all jurisdictions with `--audit-logs` and no receipts, a customer was served in the jurisdiction that it had left. The logs had its move. | Fixed in `53c187e6`; not repeated on real processes. |
+| `status` showed a jurisdiction as serving, without a problem, while all its nodes refused clients because of an unverified secret. | Fixed. `ClusterSettingsTest.statusShowsNoServiceUntilANodeHasVerifiedItsSecret` failed before. |
+| At its first start after the upgrade, a jurisdiction without residents needs a running node abroad, which 0.3.0 did not need. | Documented. Its disks have no id that proves the secret, and with a wrong one it would create its departed customers again. |
+| The listing of the quarantine showed `unproven_copy` for a customer who was also an `undone_move`, and so had to be moved again. | Reported with the first finding. |
+| If a recovery lies between the copies and a finished move, the source keeps the restored records as `duplicate_id`. The manual said that it erases them. | Likewise. |
+
+## What passed on real processes
+
+| Subject | Check |
+|---|---|
+| Upgrade from 0.3.0 | Two regions served while all other nodes were down, and replayed an earlier idempotency key. |
+| Cluster secret | A wrong one stopped an upgraded node, a restarted node and a node with an empty disk, also if a whole jurisdiction had it. Upper case and CRLF were accepted. A disk was replaced with both other jurisdictions down, and a node was added with one region down as well. |
+| Export | Five exports of 40,000 records (20 MB) under four writers with deletions, two with a killed leader and two with a paused one. Each had exactly the keys that its counters implied, and every write acknowledged before it. `--include-gaps` exported 35,001 quarantined records. |
+| Restore | A customer of 40,009 records was damaged on all replicas. The restore and then the leader were killed. Reads, writes, a release and an export were refused. The repetition restored all records, and a retried payment returned its first result. |
+| Import | With 16 writers of one key and syncs of 40 ms, only that line was rejected, and all 674 increments remained. |
+| `keep_home` | The customer stayed, while a control with the same writes was re-homed. |
+| Transfer example | `--close` refused a balance and a blocked outbox. Once the payee was repaired, it credited the amount and erased the payer. |
+| Two regions have lost state | The runbook's steps, with copies beside an intact region. An erasure waited until the originals were retired. A discarded write had a lower version than the lost one, whose `If-Match` failed. |
+| Quarantine | List, export, release, restore and erase for lost customers and undone moves. An id that was created again left a duplicate, which was exported and erased. |
+| All jurisdictions restored | The recovery was refused without `--highest-recovery`, without erasure files, and with an empty directory of receipts. The audit logs survived, and repeated three erasures. A disk of the discarded history stopped only its own node. |
+| Revocation | A mistyped name was refused with and without `users.txt`. |
+| Restored 0.1.0 store | The upgrade refused a store after `cp` and `rm`. |
+| Second founding | After all foreign disks were replaced, `--bootstrap` served nothing until `founding-confirmed`. |
+| Syncs of 2.5 s | With the leader killed, both survivors served a read and a write. |
+| Idempotency keys | Eight keys with spaces or tabs got 400. |
+| Listing | 20 Java, 28 HTTP and one command-line listing of 3,000 permanent residents, in up to seven slices, under a kill, a pause, moves and erasures. None missed or repeated one, and no HTTP page had a customer who had left. `export --all` was complete across a kill. Truncated, altered and foreign cursors, invalid slices and role `app` were refused. |
+
+Not run: the quarantine reason `gap`, `--receipts` with files, a recovery with `--accept-lost-erasures`, a deployment of one jurisdiction,
+an `import` or `export` long enough to cause a re-home, and a real Jetty client.
+
+## Changed fault tests
+
+The model read each change of an existing test from `7ccbac39` to `20b0fcc6`. Four were weaker than necessary.
+
+| Test | Weakness | Change |
+|---|---|---|
+| `RecoveryOperator` | Six assertions that no customer was lost read only the final state. | They cover each poll at which the jurisdiction serves. Covering all polls, as before, failed four tests: the durable `lost` mark is visible while a recovery still reconciles, before the command reports. |
+| `SimulatedNode` | Its default confirmation hid a needless refusal of a founding. | A refusal needs a foreign disk that was distrusted. |
+| `RepeatedIncarnationTest` | It attested 5 after two recoveries. | It also attests 2. |
+| The fault harness | It repeated a recovery that failed with a quarantine, so one that ended by itself passed. | The first result is checked. No fault run has exercised this. |
+
+`PlacementTracker.defersCutover` exempts one header: a frozen one with the sequence of the last header before a disk loss. The owner stays
+unchanged, so a source that serves again is still found. The replicas' copies of that header are not compared with each other.
