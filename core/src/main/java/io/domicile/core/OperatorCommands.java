@@ -7,9 +7,6 @@ import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.QuarantineIndex;
-import io.domicile.core.raft.Leader;
-import io.domicile.core.raft.Quorums;
-import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
@@ -20,20 +17,14 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
-import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.QuarantinedCustomer;
-import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
-import io.domicile.protocol.wire.Voter;
 import io.domicile.storage.RecordStore;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
@@ -133,8 +124,7 @@ final class OperatorCommands {
                 .putCounters("record_cache_hits", store.getCacheCounts().hitCount())
                 .putCounters("record_cache_misses", store.getCacheCounts().missCount());
         for (Partition partition : partitions.getAll()) {
-            partition.getGroups().forEach(group -> status.addGroups(describe(partition, group)));
-            status.addReplicas(describeReplica(partition));
+            partition.addStatus(status, localShard.getRegion());
         }
         return status.build();
     }
@@ -143,61 +133,5 @@ final class OperatorCommands {
         Partition partition = partitions.find(Quarantine.getDigest(customer));
         return partition != null
                 && partition.getGroups().get(customer.getHome()).getLeader() != null;
-    }
-
-    private GroupStatus.Builder describe(Partition partition, RaftGroup group) {
-        GroupStatus.Builder status = GroupStatus.newBuilder()
-                .setPartition(group.getPartition())
-                .setHome(group.getHome())
-                .setTerm(group.getTerm())
-                .setRecovering(group.isRecovering())
-                .setReconciling(group.isReconciling())
-                .setEndsReconciliation(
-                        group.isReconciling() && !group.getMembership().getReconciling())
-                .setElectable(group.isElectable())
-                .setUnverified(group.isUnverified())
-                .setAwaitsMerge(group.isAwaitingMerge())
-                .setMembership(group.getMembership())
-                .setLastTerm(group.getLastTerm())
-                .setLastIndex(group.getLastIndex())
-                .setAppliedIndex(partition.getAppliedIndex(group));
-        Leader leadership = group.getLeader();
-        Topology.Replica leader = group.getRemoteLeader();
-        if (leadership != null) {
-            status.setLeading(true)
-                    .setBlockedByStall(leadership.isBlockedByStall())
-                    .setLeaderRegion(localShard.getRegion())
-                    .setCaughtUp(leadership.isServing()
-                            && partition.getDetachedChanges().isEmpty());
-            Quorums.listVoters(group.getMembership()).forEach(voter -> status.addQuorumNodeIds(voter.getNodeId()));
-        } else if (leader != null) {
-            status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());
-        }
-        return status;
-    }
-
-    private ReplicaReport.Builder describeReplica(Partition partition) {
-        int localId = partition.getReplicas().getLocalId();
-        List<Membership> memberships = partition.getGroups().stream()
-                .map(RaftGroup::getCommittedMembership)
-                .toList();
-        ReplicaReport.Builder report = ReplicaReport.newBuilder()
-                .setPartition(partition.getIndex())
-                .setReplicaId(localId)
-                .setWorkCount(partition.getWorkCount())
-                .setLagging(!partition.getGroups().stream()
-                        .allMatch(group -> describe(partition, group).getCaughtUp()));
-        if (memberships.stream().allMatch(membership -> membership.getVersion() > 0)) {
-            for (int region = 0; region < Topology.REGION_COUNT; region++) {
-                report.addVoterIds(partition.getOldestVoterId(region));
-            }
-            report.setVoting(partition.isVoting());
-        }
-        Stream.concat(memberships.stream(), partition.getGroups().stream().map(RaftGroup::getMembership))
-                .flatMap(membership -> Quorums.listVoters(membership).stream())
-                .map(Voter::getNodeId)
-                .distinct()
-                .forEach(report::addVoterNodeIds);
-        return report;
     }
 }

@@ -138,8 +138,11 @@ public final class Shard {
         components.loopScheduler.tick();
         components.health.sampleLoad(components.clock.getNowMillis(), components.counters.getCount(Counter.REQUESTS));
         components.health.sampleUnsavedChanges(components.clock.getNowMillis(), TICK_MILLIS);
+        components.idleDetector.checkConditions();
         if (components.session.isSettled()) {
-            components.partitions.getGroups().forEach(RaftGroup::tick);
+            List<RaftGroup> activeGroups = components.partitions.getActiveGroups();
+            components.counters.count(Counter.GROUP_TICKS, activeGroups.size());
+            activeGroups.forEach(RaftGroup::tick);
             components.catchUp.tick();
             components.recovery.tick();
             components.scrubber.tick();
@@ -255,6 +258,12 @@ public final class Shard {
         return components.counters.getCount(Counter.REQUESTS) + components.counters.getCount(Counter.ENTRIES_APPLIED);
     }
 
+    /** Audits one more suspended partition than the ticks do, and returns the number of missed wake-ups since the start. */
+    public long auditNextPartition() {
+        components.idleDetector.auditNextPartition();
+        return components.counters.getCount(Counter.WAKEUPS_MISSED);
+    }
+
     /** Returns whether the shard is cut off from all its peers in other regions. Any thread may call it. */
     public boolean isIsolated() {
         return components.heartbeats.isIsolated();
@@ -311,8 +320,8 @@ public final class Shard {
         }
         components.locator.tick();
         components.requests.tick();
-        components.partitions.getAll().forEach(Partition::fillGaps);
-        for (RaftGroup group : components.partitions.getGroups()) {
+        components.partitions.getActive().forEach(Partition::fillGaps);
+        for (RaftGroup group : components.partitions.getActiveGroups()) {
             Leader leader = group.getLeader();
             if (leader != null) {
                 leader.reconfigure();
@@ -322,5 +331,6 @@ public final class Shard {
         components.logRetention.updateReserve(components.clock.getNowMillis());
         components.markerRetention.tick();
         components.tickProposer.proposeDueTicks();
+        components.idleDetector.suspendIdlePartitions();
     }
 }

@@ -21,6 +21,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Departures;
 import io.domicile.core.partition.GroupFactory;
 import io.domicile.core.partition.HolderRegistry;
+import io.domicile.core.partition.IdleDetector;
 import io.domicile.core.partition.LogRetention;
 import io.domicile.core.partition.MarkerRetention;
 import io.domicile.core.partition.Partition;
@@ -94,6 +95,7 @@ final class ShardComponents {
     final Witnesses witnesses;
     final Bootstrap bootstrap;
     final Departures departures;
+    final IdleDetector idleDetector;
     final HolderRegistry holders;
     final RecoveryCoordinator recovery;
     final Checkpointer checkpointer;
@@ -176,6 +178,8 @@ final class ShardComponents {
                 callbacks::requestFoundingConfirmation);
         departures = new Departures(localShard, clock, partitions, lifecycle);
         holders = new HolderRegistry(localShard, clock, counters, partitions, peers, lifecycle);
+        idleDetector =
+                new IdleDetector(localShard, counters, health, peers, partitions, heartbeats, holders, logRetention);
 
         catchUp = createCatchUp(host, random);
         cachePrefill = new CachePrefill(localShard, loopScheduler, customers, heartbeats);
@@ -379,7 +383,8 @@ final class ShardComponents {
     /** A store with customers beside an empty log is evidence of lost state too. */
     private boolean isConfirmedAsNew() {
         return witnesses.isConfirmedAsNew()
-                && !(partitions.getGroups().stream().allMatch(RaftGroup::isEmpty) && recovery.hasData());
+                && !(store.getCustomerCount() > 0
+                        && partitions.getGroups().stream().allMatch(RaftGroup::isEmpty));
     }
 
     private List<String> listReplacedJurisdictions() {

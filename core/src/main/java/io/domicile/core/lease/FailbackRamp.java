@@ -3,6 +3,8 @@ package io.domicile.core.lease;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,8 @@ final class FailbackRamp {
     private final LocalClock clock;
     private final RequestLoad load;
     private final Set<RaftGroup> grantedGroups = new HashSet<>();
+    private final BitSet behindPartitions = new BitSet();
+    private boolean postponesAllPartitions;
     private boolean isHostWarmingUp;
     private boolean isFinished;
     private int prefillPartition;
@@ -76,19 +80,41 @@ final class FailbackRamp {
         prefillPartition = partition;
     }
 
-    /** Notes the start and the end of a catch-up, and the end of the ramp. */
-    void observeGroups(List<RaftGroup> allGroups) {
+    /** Notes the start and the end of a catch-up, and the end of the ramp. A group that is behind or must return is active. */
+    void observeGroups(HostedGroups groups) {
         long nowMillis = clock.getNowMillis();
-        boolean isBehind = false;
-        for (RaftGroup group : allGroups) {
-            isBehind |= isBehind(group);
-        }
+        boolean isBehind = groups.getActiveGroups().stream().anyMatch(FailbackRamp::isBehind);
         catchUpStartMillis = isBehind ? Math.min(catchUpStartMillis, nowMillis) : NOT_WAITING;
         if (!isFinished && !isHostWarmingUp && nowMillis - lastGrantMillis >= REWIND_MILLIS) {
-            List<RaftGroup> homeGroups = listHomeGroups(allGroups);
-            isFinished = !homeGroups.isEmpty() && homeGroups.stream().allMatch(group -> group.getLeader() != null);
-            grantedGroups.retainAll(isFinished ? List.of() : homeGroups);
+            isFinished = !groups.getGroups().isEmpty()
+                    && listHomeGroups(groups.getActiveGroups()).stream().allMatch(group -> group.getLeader() != null);
+            grantedGroups.removeIf(
+                    group -> isFinished || !group.equals(groups.findGroup(group.getPartition(), group.getHome())));
         }
+    }
+
+    /**
+     * Finds the groups that a catch-up postpones. A re-homed customer needs all logs of its partition. The catch-up of other
+     * partitions matters only if their leaders are not busy: they then send at full speed, which saturates this shard's
+     * thread and log.
+     */
+    void observeCatchUp(List<RaftGroup> activeGroups) {
+        behindPartitions.clear();
+        postponesAllPartitions = false;
+        if (catchUpStartMillis == NOT_WAITING || clock.getNowMillis() - catchUpStartMillis >= MAX_CATCH_UP_MILLIS) {
+            return;
+        }
+        for (RaftGroup group : activeGroups) {
+            if (isBehind(group) && (group.getRemoteLeader() != null || load.isLoaded())) {
+                behindPartitions.set(group.getPartition());
+                postponesAllPartitions |= group.isVoter() && !load.isBusy();
+            }
+        }
+    }
+
+    /** Returns whether {@link #isPostponed} may hold for a group whose whole partition has caught up. */
+    boolean mayPostponeAnyGroup() {
+        return postponesAllPartitions || (!isFinished && load.isLoaded());
     }
 
     /**
@@ -97,7 +123,7 @@ final class FailbackRamp {
      * @param leaderPercent the utilization of the shard that leads {@code group}
      */
     boolean isPostponed(RaftGroup group, List<RaftGroup> allGroups, int localPercent, int leaderPercent) {
-        if (awaitsCatchUp(group, allGroups)) {
+        if (postponesAllPartitions || behindPartitions.get(group.getPartition())) {
             return true;
         }
         if (isFinished || !load.isLoaded()) {
@@ -123,20 +149,6 @@ final class FailbackRamp {
         nextGrantMillis = clock.getNowMillis() + REWIND_MILLIS;
     }
 
-    /**
-     * A re-homed customer needs all logs of its partition. The catch-up of other partitions matters only if their leaders
-     * are not busy: they then send at full speed, which saturates this shard's thread and log.
-     */
-    private boolean awaitsCatchUp(RaftGroup group, List<RaftGroup> allGroups) {
-        return catchUpStartMillis != NOT_WAITING
-                && clock.getNowMillis() - catchUpStartMillis < MAX_CATCH_UP_MILLIS
-                && allGroups.stream()
-                        .filter(FailbackRamp::isBehind)
-                        .filter(other -> other.getRemoteLeader() != null || load.isLoaded())
-                        .anyMatch(other ->
-                                other.getPartition() == group.getPartition() || (other.isVoter() && !load.isBusy()));
-    }
-
     private boolean tryGrantGroup(RaftGroup group, List<RaftGroup> allGroups, boolean isBusierThanLeader) {
         long nowMillis = clock.getNowMillis();
         boolean isPaused = isBusierThanLeader && pausedMillis < MAX_PAUSE_MILLIS;
@@ -154,7 +166,7 @@ final class FailbackRamp {
             // A leader asks until it has handed the group over, so the step counts from then.
             nextGrantMillis = nowMillis
                     + (load.isBusy() ? BUSY_DURATION_MILLIS : DURATION_MILLIS)
-                            / listHomeGroups(allGroups).size();
+                            / (allGroups.size() / Topology.REGION_COUNT);
         }
         return isGranted;
     }

@@ -16,14 +16,14 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Claim;
-import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.DiskRejection;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.RejectionReason;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,15 +76,9 @@ public final class Heartbeats {
         void attestRetirement(int nodeId, long diskId);
     }
 
-    /** The groups that the shard hosts. */
-    public interface Groups {
-        List<RaftGroup> getGroups();
-
-        @Nullable
-        RaftGroup findGroup(int partition, int home);
-    }
-
     private static final class Link {
+        final ClaimExchange claims;
+
         /** The peer replicates a partition of this shard. */
         boolean sharesPartition;
 
@@ -102,8 +96,11 @@ public final class Heartbeats {
 
         boolean trusted;
         long staleSession;
-        long lastReceivedRound;
         int utilizationPercent;
+
+        Link(ClaimExchange claims) {
+            this.claims = claims;
+        }
     }
 
     private final LocalShard localShard;
@@ -116,12 +113,15 @@ public final class Heartbeats {
     private final Session session;
     private final Listener listener;
     private final Peers peers;
-    private final Groups groups;
+    private final HostedGroups groups;
     private final RequestLoad load;
     private final FailbackRamp failbackRamp;
     private final TakeoverBalancer balancer;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
     private final Utilization utilization = new Utilization();
+    private final Map<RaftGroup, List<Replica>> linkedReplicas = new HashMap<>();
+    private final Set<Peer> sharingPeers = new LinkedHashSet<>();
+    private long linkedLayoutVersion;
     private long round;
     private boolean arePeersSilent;
     private int silentTickCount;
@@ -138,7 +138,7 @@ public final class Heartbeats {
             Incarnations incarnations,
             Session session,
             Peers peers,
-            Groups groups,
+            HostedGroups groups,
             Listener listener) {
         this.localShard = localShard;
         this.settings = settings;
@@ -158,13 +158,30 @@ public final class Heartbeats {
 
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
     public void updateLinks() {
-        Set<Peer> sharing = new HashSet<>();
-        groups.getGroups()
-                .forEach(group ->
-                        group.listRemoteReplicas().forEach(replica -> sharing.add(peers.get(replica.nodeId()))));
-        for (Peer peer : peers.getAll()) {
-            getLink(peer).sharesPartition = sharing.contains(peer);
+        if (linkedLayoutVersion != groups.getLayoutVersion()
+                || groups.getActiveGroups().stream()
+                        .anyMatch(group -> !group.listRemoteReplicas().equals(linkedReplicas.get(group)))) {
+            linkedLayoutVersion = groups.getLayoutVersion();
+            linkedReplicas.clear();
+            sharingPeers.clear();
+            for (RaftGroup group : groups.getGroups()) {
+                linkedReplicas.put(group, group.listRemoteReplicas());
+                group.listRemoteReplicas().forEach(replica -> sharingPeers.add(peers.get(replica.nodeId())));
+            }
         }
+        for (Peer peer : peers.getAll()) {
+            getLink(peer).sharesPartition = sharingPeers.contains(peer);
+        }
+    }
+
+    /** Returns whether this shard may ask leaders to keep groups that have caught up here. */
+    public boolean mayPostponeGroups() {
+        return health.hasSlowCheckpoints() || failbackRamp.mayPostponeAnyGroup();
+    }
+
+    /** Returns whether the next heartbeats and replies would repeat the claims and answers of {@code group}. */
+    public boolean isUnchanged(RaftGroup group) {
+        return links.values().stream().allMatch(link -> link.claims.isUnchanged(group));
     }
 
     public void setUtilization(int percent) {
@@ -208,13 +225,18 @@ public final class Heartbeats {
             round++;
             confirmDiskIfAccepted();
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
-            failbackRamp.observeGroups(groups.getGroups());
-            if (balancer.observeGroups(groups.getGroups())) {
+            failbackRamp.observeGroups(groups);
+            if (balancer.observeGroups(groups)) {
                 links.forEach(this::balanceGroups);
             }
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
-                if (link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis) {
+                link.claims.expireAnswers(settings.supportMillis());
+                boolean isDue = link.sharesPartition || peer.isInContact() || nowMillis < link.answerUntilMillis;
+                if (isDue || link.claims.hasSentClaims()) {
+                    link.claims.updateClaims(round);
+                }
+                if (isDue) {
                     sendHeartbeat(peer, link, nowMillis);
                 }
             });
@@ -250,6 +272,7 @@ public final class Heartbeats {
                 .setRound(heartbeat.getRound())
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis())
+                .setSupportEpoch(link.claims.getSupportEpoch())
                 .setDiskId(localShard.getDiskId())
                 .addAllSupersededDiskIds(otherDiskIds)
                 .addAllRetiredDiskIds(otherDiskIds.stream()
@@ -271,23 +294,11 @@ public final class Heartbeats {
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()
-                && heartbeat.getRound() > link.lastReceivedRound) {
-            link.lastReceivedRound = heartbeat.getRound();
-            load.recordLeaderRate(heartbeat.getClaimsCount() > 0 ? heartbeat.getRequestRate() : 0);
-            for (Claim claim : heartbeat.getClaimsList()) {
-                RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
-                if (group != null && group.getReplicaId() == claim.getToReplicaId()) {
-                    ClaimReply.Builder answer = group.receiveClaim(
-                            from.describeReplica(claim.getFromReplicaId()), claim, heartbeat.getRound());
-                    reply.addClaims(answer.setWarmingUp(answer.getReady() && isPostponed(group, claim, from, link)));
-                }
-            }
-            boolean receivesBacklog = false;
-            for (RaftGroup group : groups.getGroups()) {
-                group.checkWithdrawal(from.getNodeId(), heartbeat.getRound());
-                receivesBacklog |= group.isReceivingBacklog();
-            }
-            reply.setReceivesBacklog(receivesBacklog);
+                && link.claims.tryReceiveClaims(heartbeat)) {
+            load.recordLeaderRate(link.claims.hasReceivedClaims() ? heartbeat.getRequestRate() : 0);
+            failbackRamp.observeCatchUp(groups.getActiveGroups());
+            link.claims.writeAnswers(heartbeat, reply, (group, claim) -> isPostponed(group, claim, from, link));
+            reply.setReceivesBacklog(groups.getActiveGroups().stream().anyMatch(RaftGroup::isReceivingBacklog));
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
         from.sendHeartbeatReply(frame.getSession(), reply);
@@ -312,12 +323,7 @@ public final class Heartbeats {
         }
         from.recordReply(reply);
         link.utilizationPercent = reply.getUtilizationPercent();
-        for (ClaimReply claim : reply.getClaimsList()) {
-            RaftGroup group = groups.findGroup(claim.getPartition(), claim.getHome());
-            if (group != null) {
-                group.receiveClaimReply(claim, reply);
-            }
-        }
+        link.claims.receiveAnswers(reply);
         if (health.hasSlowCheckpoints()) {
             groups.getGroups().forEach(this::transferToFasterVoter);
         }
@@ -350,7 +356,9 @@ public final class Heartbeats {
     }
 
     private void balanceGroups(Peer peer, Link link) {
-        balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), link.utilizationPercent);
+        if (!sharingPeers.stream().allMatch(Peer::isHealthy)) {
+            balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), link.utilizationPercent);
+        }
     }
 
     /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */
@@ -378,7 +386,7 @@ public final class Heartbeats {
             return;
         }
         link.sessionRound = round;
-        link.lastReceivedRound = 0;
+        link.claims.resetTables();
         peer.closeSession();
         groups.getGroups().forEach(group -> group.resetSession(peer.getNodeId()));
         RejectionReason reason = listener.findRejectionReason(peer.getNodeId(), reply);
@@ -431,23 +439,19 @@ public final class Heartbeats {
                 .addAllEndedLineageIds(peer.getDiskRecord().getEndedLineageIds())
                 .setTrusted(link.sharesPartition
                         && session.isSettled()
-                        && groups.getGroups().stream().noneMatch(RaftGroup::isRecovering))
+                        && groups.getActiveGroups().stream().noneMatch(RaftGroup::isRecovering))
                 .setNeedsContact(link.sharesPartition || peer.isInContact())
                 .addAllRetiredDiskIds(localShard.getRetiredDiskIds());
         if (link.rejection != null && session.isSettled()) {
             heartbeat.setDiskRejection(link.rejection);
         }
-        for (RaftGroup group : groups.getGroups()) {
-            Leader leader = group.getLeader();
-            if (leader != null) {
-                leader.addClaim(peer.getNodeId(), heartbeat);
-            }
-        }
+        link.claims.writeClaims(heartbeat);
+        counters.count(Counter.CLAIMS_SENT, heartbeat.getClaimsCount());
         counters.count(Counter.HEARTBEATS_SENT);
         peer.sendHeartbeat(heartbeat);
     }
 
     private Link getLink(Peer peer) {
-        return links.computeIfAbsent(peer, _ -> new Link());
+        return links.computeIfAbsent(peer, _ -> new Link(new ClaimExchange(peer, groups, clock)));
     }
 }

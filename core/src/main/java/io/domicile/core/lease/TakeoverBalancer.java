@@ -52,10 +52,10 @@ final class TakeoverBalancer {
     }
 
     /** Notes by how much this shard's leaderships have grown since its utilization was measured, and returns whether one is new. */
-    boolean observeGroups(List<RaftGroup> groups) {
-        int ledCount = 0;
+    boolean observeGroups(HostedGroups groups) {
+        int ledCount = groups.getSuspendedLeaderCount();
         boolean hasNewLeader = false;
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : groups.getActiveGroups()) {
             Leader leader = group.getLeader();
             ledCount += leader != null ? 1 : 0;
             hasNewLeader |= leader != null && leader.isUnclaimed();

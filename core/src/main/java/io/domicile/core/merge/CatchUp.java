@@ -109,6 +109,7 @@ public final class CatchUp {
      */
     public void requestMerge(Partition partition, RemoteReplica peer, Consumer<Boolean> onMerged) {
         if (!isMerging(partition)) {
+            partition.wake();
             queuedMerges.put(partition, new MergeRequest(peer, onMerged));
         }
     }

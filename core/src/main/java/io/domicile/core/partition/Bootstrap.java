@@ -101,7 +101,7 @@ public final class Bootstrap {
     }
 
     public void tick() {
-        for (Partition partition : partitions.getAll()) {
+        for (Partition partition : partitions.getActive()) {
             if (!isPending(partition)) {
                 continue;
             }

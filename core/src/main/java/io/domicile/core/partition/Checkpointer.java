@@ -288,7 +288,7 @@ public final class Checkpointer {
 
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
     private long countUnappliedBytes() {
-        return partitions.getGroups().stream()
+        return partitions.getActiveGroups().stream()
                 .mapToLong(group -> group.getCompactor().countUnappliedBytes())
                 .sum();
     }

@@ -33,8 +33,8 @@ public final class Departures {
     }
 
     public void sendQueries() {
-        firstQueryMillis.keySet().retainAll(partitions.getAll());
-        for (Partition partition : partitions.getAll()) {
+        firstQueryMillis.keySet().removeIf(partition -> !partition.equals(partitions.find(partition.getIndex())));
+        for (Partition partition : partitions.getActive()) {
             if (hasLeftMap(partition)
                     && clock.getNowMillis()
                             >= firstQueryMillis.computeIfAbsent(partition, this::computeFirstQueryMillis)) {

@@ -45,6 +45,8 @@ final class FreeSpace implements DiskCapacity {
         if ((admittingHomes & (1 << home)) == 0 && blocksCommit(group.getMembership())) {
             return false;
         }
+        // Only the next tick ends the admission.
+        group.wake();
         admittingHomes |= 1 << home;
         return health.hasCapacity();
     }

@@ -71,6 +71,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public void requestTicks() {
+        partition.wake();
+    }
+
+    @Override
     public void requestFlush() {
         if (!isFlushQueued) {
             isFlushQueued = true;

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.peer.ReplicaSet;
 import io.domicile.core.raft.EntryReader;
+import io.domicile.core.raft.Renewals;
 import io.domicile.core.raft.Transport;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -73,6 +74,11 @@ final class GroupTransport implements Transport {
     @Override
     public long getSession(Replica replica) {
         return replicas.resolve(replica).getSession();
+    }
+
+    @Override
+    public Renewals getRenewals(Replica replica) {
+        return replicas.resolve(replica).peer().getRenewals();
     }
 
     @Override

@@ -20,7 +20,7 @@ final class HolderCheck {
     HolderCheck(List<RaftGroup> groups, ReplicaSet replicas) {
         this.replicas = replicas;
         this.groups = groups;
-        groups.forEach(group -> group.setHolderListener(liveHolders::clear));
+        groups.forEach(group -> group.addHolderListener(liveHolders::clear));
     }
 
     /** Returns whether the replica's disk is in the holder set of all three groups, so that it may receive data. */

@@ -63,7 +63,9 @@ public final class HolderRegistry {
     }
 
     public void attestRetirement(int nodeId, long diskId) {
-        attestationDeadlines.put(new Disk(nodeId, diskId), clock.getNowMillis() + ATTESTATION_MILLIS);
+        if (attestationDeadlines.put(new Disk(nodeId, diskId), clock.getNowMillis() + ATTESTATION_MILLIS) == null) {
+            partitions.getActivity().wakeAll();
+        }
     }
 
     /** Returns whether this shard or a reachable peer runs on the disk. */
@@ -76,24 +78,17 @@ public final class HolderRegistry {
     }
 
     public boolean isRetiredAnywhere(int nodeId, long diskId) {
-        return streamHolders()
-                .anyMatch(
-                        holder -> holder.getRetired() && holder.getNodeId() == nodeId && holder.getDiskId() == diskId);
+        return partitions.listHolderDisks().stream()
+                .anyMatch(disk -> disk.isRetired() && disk.nodeId() == nodeId && disk.diskId() == diskId);
     }
 
     /** Lists the node's disks in the holder sets, except {@code diskId}. */
     public List<Long> listOtherDiskIds(int nodeId, long diskId) {
-        List<Long> diskIds = new ArrayList<>();
-        for (RaftGroup group : partitions.getGroups()) {
-            for (Holder holder : group.getHolders()) {
-                if (holder.getNodeId() == nodeId
-                        && holder.getDiskId() != diskId
-                        && !diskIds.contains(holder.getDiskId())) {
-                    diskIds.add(holder.getDiskId());
-                }
-            }
-        }
-        return diskIds;
+        return partitions.listHolderDisks().stream()
+                .filter(disk -> disk.nodeId() == nodeId && disk.diskId() != diskId)
+                .map(HolderDisk::diskId)
+                .distinct()
+                .toList();
     }
 
     /** Lists the node's disks that precede {@code diskId} in a holder set that has both. */
@@ -114,10 +109,9 @@ public final class HolderRegistry {
     /** Lists the disks of the local holder sets that are not released. One is retired once it is in all of them. */
     public List<Holder> listHolders() {
         Map<Disk, Holder> holders = new LinkedHashMap<>();
-        streamHolders()
-                .filter(holder -> !holder.hasRelease())
-                .map(holder ->
-                        holder.toBuilder().clearReplicaId().clearIncarnation().build())
+        partitions.listHolderDisks().stream()
+                .filter(disk -> !disk.isReleased())
+                .map(HolderDisk::toHolder)
                 .forEach(holder -> holders.merge(
                         new Disk(holder), holder, (first, second) -> first.getRetired() ? second : first));
         return List.copyOf(holders.values());
@@ -159,7 +153,7 @@ public final class HolderRegistry {
         if (requestsReleases) {
             nextReleaseRequestMillis = nowMillis + RELEASE_RETRY_MILLIS;
         }
-        for (Partition partition : partitions.getAll()) {
+        for (Partition partition : partitions.getActive()) {
             for (RaftGroup group : partition.getGroups()) {
                 Leader leader = findIdleLeader(group);
                 if (leader != null) {
@@ -172,27 +166,38 @@ public final class HolderRegistry {
         }
     }
 
+    /** Returns whether {@link #tick} would propose a change of a holder set, or request a release. */
+    boolean hasPendingChanges(Partition partition) {
+        return partition.getGroups().stream()
+                .anyMatch(group -> group.getLeader() != null
+                        && (!listChanges(partition, group).isEmpty()
+                                || group.getHolders().stream().anyMatch(holder -> needsRelease(partition, holder))));
+    }
+
     private static @Nullable Leader findIdleLeader(RaftGroup group) {
         Leader leader = group.getLeader();
         return leader != null && leader.mayPropose() && !leader.isChangingHolders() ? leader : null;
     }
 
     private void proposeChanges(Partition partition, RaftGroup group, Leader leader) {
+        List<Holder> changes = listChanges(partition, group);
+        changes.forEach(
+                change -> counters.count(change.getRetired() ? Counter.HOLDERS_RETIRED : Counter.HOLDERS_ADDED));
+        if (!changes.isEmpty()) {
+            leader.proposeHolders(changes);
+        }
+    }
 
+    private List<Holder> listChanges(Partition partition, RaftGroup group) {
         List<Holder> changes = new ArrayList<>();
         for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
-            // A replaced replica's node may be removed at any time, and could then never release a new disk.
-            int voterId = partition.getOldestVoterId(replica.region());
-            boolean replaced =
-                    replica.id() < voterId && !partition.getReplicas().hasLeft(voterId);
-            if (!replaced
-                    && replica.isReachable()
+            if (replica.isReachable()
                     && group.findHolder(
                                     replica.id(),
                                     replica.peer().getNodeId(),
                                     replica.peer().getDiskId())
-                            == null) {
-                counters.count(Counter.HOLDERS_ADDED);
+                            == null
+                    && !isReplaced(partition, replica)) {
                 changes.add(Holder.newBuilder()
                         .setReplicaId(replica.id())
                         .setNodeId(replica.peer().getNodeId())
@@ -202,18 +207,25 @@ public final class HolderRegistry {
         }
         for (Holder holder : group.getHolders()) {
             if (HolderSet.isLive(holder) && attestationDeadlines.containsKey(new Disk(holder))) {
-                counters.count(Counter.HOLDERS_RETIRED);
                 changes.add(holder.toBuilder().setRetired(true).build());
             }
         }
-        if (!changes.isEmpty()) {
-            leader.proposeHolders(changes);
-        }
+        return changes;
+    }
+
+    /** A replaced replica's node may be removed at any time, and could then never release a new disk. */
+    private static boolean isReplaced(Partition partition, RemoteReplica replica) {
+        int voterId = partition.getOldestVoterId(replica.region());
+        return replica.id() < voterId && !partition.getReplicas().hasLeft(voterId);
+    }
+
+    private static boolean needsRelease(Partition partition, Holder holder) {
+        return HolderSet.isLive(holder) && partition.getReplicas().hasLeft(holder.getReplicaId());
     }
 
     private void requestReleases(Partition partition, RaftGroup group) {
         for (Holder holder : group.getHolders()) {
-            if (HolderSet.isLive(holder) && partition.getReplicas().hasLeft(holder.getReplicaId())) {
+            if (needsRelease(partition, holder)) {
                 requestRelease(partition, holder);
             }
         }
@@ -240,9 +252,5 @@ public final class HolderRegistry {
                     .setToReplicaId(holder.getReplicaId())
                     .setReleaseRequest(Empty.getDefaultInstance()));
         }
-    }
-
-    private Stream<Holder> streamHolders() {
-        return partitions.getGroups().stream().flatMap(group -> group.getHolders().stream());
     }
 }

@@ -6,7 +6,6 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.storage.RecordStore;
 import java.util.Comparator;
-import java.util.List;
 
 /**
  * Divides a shard's memory for applied entries among its groups. A replica that returns within that memory receives
@@ -57,10 +56,11 @@ public final class LogRetention {
 
     /** Updates {@link #getReserveBytes}. */
     public void updateReserve(long nowMillis) {
-        long appendedBytes = 0;
-        long retainedBytes = 0;
+        ActivePartitions.Totals suspended = partitions.getActivity().getSuspendedTotals();
+        long appendedBytes = suspended.appendedBytes();
+        long retainedBytes = suspended.retainedBytes();
         boolean isSteady = true;
-        for (RaftGroup group : partitions.getGroups()) {
+        for (RaftGroup group : partitions.getActiveGroups()) {
             appendedBytes += group.getCompactor().countAppendedBytes();
             retainedBytes += group.getCompactor().countRetainedBytes();
             isSteady &= group.getLeader() != null || group.isCaughtUpFollower();
@@ -70,11 +70,10 @@ public final class LogRetention {
     }
 
     public void compactLogs() {
-        List<RaftGroup> groups = partitions.getGroups();
-        long shareBytes = settings.getRecentLogBytes() / Math.max(1, groups.size());
-        long retainedBytes = 0;
+        long shareBytes = computeShareBytes();
+        long retainedBytes = partitions.getActivity().getSuspendedTotals().retainedBytes();
         laggingGroupCount = 0;
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : partitions.getActiveGroups()) {
             group.getCompactor().compactLog(group.getCompactor().hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
             long groupBytes = group.getCompactor().countRetainedBytes();
             retainedBytes += groupBytes;
@@ -86,6 +85,15 @@ public final class LogRetention {
         }
     }
 
+    /** Returns whether {@code group} retains so little that it neither counts as lagging nor could lose its backlog. */
+    boolean isWithinShare(RaftGroup group) {
+        return group.getCompactor().countRetainedBytes() <= Math.min(computeShareBytes(), settings.chunkBytes());
+    }
+
+    private long computeShareBytes() {
+        return settings.getRecentLogBytes() / Math.max(1, partitions.getGroups().size());
+    }
+
     /** Overwrites can make a backlog larger than the whole store, which is the most that a merge copies. */
     private long computeMaxBytes() {
         return Math.min(settings.retainedLogBytes(), store.getStoredBytes());
@@ -94,7 +102,7 @@ public final class LogRetention {
     private void dropBacklogs(long minBytes, long shareBytes) {
         long droppedBytes = 0;
         for (RaftGroup group :
-                partitions.getGroups().stream().sorted(EVICTION_ORDER).toList()) {
+                partitions.getActiveGroups().stream().sorted(EVICTION_ORDER).toList()) {
             if (droppedBytes < minBytes && group.getCompactor().hasCompleteBacklog()) {
                 long previousBytes = group.getCompactor().countRetainedBytes();
                 group.getCompactor().compactLog(shareBytes);

@@ -4,6 +4,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the store keep its deletion markers while another replica is behind, so that a merge can send it deltas. */
 public final class MarkerRetention {
@@ -18,7 +19,7 @@ public final class MarkerRetention {
     private final LocalClock clock;
     private final RecordStore store;
     private final Partitions partitions;
-    private List<Sample> samples = List.of();
+    private @Nullable List<Sample> samples;
     private long nextCheckMillis;
     private long retainUntilMillis;
 
@@ -37,21 +38,19 @@ public final class MarkerRetention {
             return;
         }
         nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
-        boolean isReplicaBehind = samples.isEmpty()
+        boolean isReplicaBehind = samples == null
                 || hasSilentReplica()
                 || samples.stream().anyMatch(sample -> sample.group.getReplicatedIndex() < sample.commitIndex);
         if (!isReplicaBehind) {
             retainUntilMillis = nowMillis + MAX_RETENTION_MILLIS;
         }
         store.setRetainsDeletions(isReplicaBehind && nowMillis < retainUntilMillis);
-        samples = partitions.getGroups().stream()
+        samples = partitions.getActiveGroups().stream()
                 .map(group -> new Sample(group, group.getCommitIndex()))
                 .toList();
     }
 
     private boolean hasSilentReplica() {
-        return partitions.getAll().stream()
-                .flatMap(partition -> partition.getReplicas().getListedOthers().stream())
-                .anyMatch(replica -> replica.peer().getSilenceMillis() > CHECK_INTERVAL_MILLIS);
+        return partitions.listPeers().stream().anyMatch(peer -> peer.getSilenceMillis() > CHECK_INTERVAL_MILLIS);
     }
 }

@@ -13,6 +13,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,15 @@ public final class Partition {
     private final @Nullable Leader[] confirmedLeaders = new Leader[Topology.REGION_COUNT];
 
     private long requestCount;
+
+    /** The periodic runs since the last {@link #wake}. */
+    private long quietRunCount;
+
+    /** Is set while the groups are suspended. */
+    private @Nullable Runnable resumeListener;
+
+    /** Is kept while the groups are suspended. */
+    private @Nullable ShardStatus cachedStatus;
 
     public Partition(
             LocalClock clock,
@@ -96,6 +106,43 @@ public final class Partition {
 
     void countRequest() {
         requestCount++;
+    }
+
+    /** Makes ticks, heartbeats and periodic tasks visit this partition until {@link IdleDetector} finds it idle again. */
+    public void wake() {
+        quietRunCount = 0;
+        Runnable onResumed = resumeListener;
+        if (onResumed != null) {
+            resumeListener = null;
+            cachedStatus = null;
+            groups.forEach(RaftGroup::resume);
+            onResumed.run();
+        }
+    }
+
+    /** Adds the partition's groups and its report to {@code target}. */
+    public void addStatus(ShardStatus.Builder target, int localRegion) {
+        ShardStatus status = cachedStatus;
+        // A read does not wake the partition.
+        if (status == null || status.getReplicas(0).getWorkCount() != getWorkCount()) {
+            status = PartitionStatus.describePartition(this, localRegion);
+        }
+        cachedStatus = isSuspended() ? status : null;
+        target.addAllGroups(status.getGroupsList()).addAllReplicas(status.getReplicasList());
+    }
+
+    void suspend(Runnable onResumed) {
+        resumeListener = onResumed;
+        groups.forEach(RaftGroup::suspend);
+    }
+
+    boolean isSuspended() {
+        return resumeListener != null;
+    }
+
+    /** Counts a periodic run, and returns the number of those since the last {@link #wake}. */
+    long countQuietRun() {
+        return ++quietRunCount;
     }
 
     public List<RaftGroup> getGroups() {

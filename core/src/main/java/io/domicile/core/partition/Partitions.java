@@ -1,6 +1,8 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.lease.Heartbeats;
+import io.domicile.core.lease.HostedGroups;
+import io.domicile.core.peer.Peer;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.LocalShard;
@@ -14,7 +16,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas that one shard hosts at present. */
-public final class Partitions implements Heartbeats.Groups {
+public final class Partitions implements HostedGroups {
+    private static final int UNKNOWN_INDEX = -1;
+
     private final LocalShard localShard;
     private final @Nullable Partition[] partitionsByIndex;
     private final List<Partition> partitions = new ArrayList<>();
@@ -23,6 +27,15 @@ public final class Partitions implements Heartbeats.Groups {
     private final EntryPrefetcher prefetcher;
     private final ApplyQueue leaderApplyQueue;
     private final ApplyQueue followerApplyQueue;
+    private final ActivePartitions activity = new ActivePartitions();
+    private long layoutVersion;
+
+    /** The first partition that receives a backlog. It is computed at most once per cycle. */
+    private int firstBacklogIndex = UNKNOWN_INDEX;
+
+    // Summaries of all partitions, or null after a change.
+    private @Nullable List<HolderDisk> holderDisks;
+    private @Nullable List<Peer> listedPeers;
 
     public Partitions(LocalShard localShard, RecordStore store) {
         this.localShard = localShard;
@@ -39,6 +52,54 @@ public final class Partitions implements Heartbeats.Groups {
     @Override
     public List<RaftGroup> getGroups() {
         return groups;
+    }
+
+    /** Returns the partitions that {@link IdleDetector} has not suspended. Later changes do not affect the list. */
+    public List<Partition> getActive() {
+        return activity.getPartitions();
+    }
+
+    @Override
+    public List<RaftGroup> getActiveGroups() {
+        return activity.getGroups();
+    }
+
+    @Override
+    public int getSuspendedLeaderCount() {
+        return activity.getSuspendedTotals().leaderCount();
+    }
+
+    @Override
+    public long getLayoutVersion() {
+        return layoutVersion;
+    }
+
+    ActivePartitions getActivity() {
+        return activity;
+    }
+
+    /** Lists the distinct disks and states in the committed holder sets. */
+    public List<HolderDisk> listHolderDisks() {
+        if (holderDisks == null) {
+            holderDisks = groups.stream()
+                    .flatMap(group -> group.getHolders().stream())
+                    .map(HolderDisk::new)
+                    .distinct()
+                    .toList();
+        }
+        return holderDisks;
+    }
+
+    /** Lists the peers that have a listed replica of any partition. */
+    List<Peer> listPeers() {
+        if (listedPeers == null) {
+            listedPeers = partitions.stream()
+                    .flatMap(partition -> partition.getReplicas().getListedOthers().stream())
+                    .map(RemoteReplica::peer)
+                    .distinct()
+                    .toList();
+        }
+        return listedPeers;
     }
 
     @Override
@@ -74,7 +135,7 @@ public final class Partitions implements Heartbeats.Groups {
 
     /** Returns whether another region leads a group whose home is this shard's region. */
     public boolean hasHomeGroupLedElsewhere() {
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : getActiveGroups()) {
             Topology.Replica leader = group.getHome() == localShard.getRegion() ? group.getRemoteLeader() : null;
             if (leader != null && leader.region() != group.getHome()) {
                 return true;
@@ -86,7 +147,7 @@ public final class Partitions implements Heartbeats.Groups {
     /** Returns the size of the uncommitted entries of the groups that have a backlog to apply. */
     long countBacklogBytes() {
         long byteCount = 0;
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : getActiveGroups()) {
             byteCount += group.hasBacklog() ? group.getCompactor().countUncommittedBytes() : 0;
         }
         return byteCount;
@@ -94,7 +155,7 @@ public final class Partitions implements Heartbeats.Groups {
 
     long countHeldBytes() {
         long byteCount = 0;
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : getActiveGroups()) {
             byteCount += group.getCompactor().countHeldBytes();
         }
         return byteCount;
@@ -102,7 +163,7 @@ public final class Partitions implements Heartbeats.Groups {
 
     /** Returns whether a group receives or applies a backlog, behind which changes of the other groups may be held. */
     boolean hasBacklog() {
-        for (RaftGroup group : groups) {
+        for (RaftGroup group : getActiveGroups()) {
             if (group.hasBacklog() || group.isReceivingBacklog()) {
                 return true;
             }
@@ -116,20 +177,22 @@ public final class Partitions implements Heartbeats.Groups {
      */
     int computeBacklogRateFactor(Partition partition) {
         int catalogIndex = localShard.getTopology().getCatalogPartition();
-        int dataPartitionCount = 0;
-        for (Partition other : partitions) {
-            if (partition.getIndex() != catalogIndex
-                    && other.getIndex() < partition.getIndex()
-                    && other.isReceivingBacklog()) {
-                return 0;
-            }
-            dataPartitionCount += other.getIndex() != catalogIndex ? 1 : 0;
+        if (firstBacklogIndex == UNKNOWN_INDEX) {
+            firstBacklogIndex = getActive().stream()
+                    .filter(Partition::isReceivingBacklog)
+                    .mapToInt(Partition::getIndex)
+                    .findFirst()
+                    .orElse(catalogIndex);
         }
-        return Math.max(1, dataPartitionCount);
+        if (partition.getIndex() != catalogIndex && firstBacklogIndex < partition.getIndex()) {
+            return 0;
+        }
+        return Math.max(1, partitions.size() - (find(catalogIndex) != null ? 1 : 0));
     }
 
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
     public boolean flushGroups() {
+        firstBacklogIndex = UNKNOWN_INDEX;
         boolean hasUnclaimedLeader = false;
         while (!flushQueue.isEmpty()) {
             Leader leader = flushQueue.remove().flushGroup().getLeader();
@@ -152,9 +215,7 @@ public final class Partitions implements Heartbeats.Groups {
 
     public void tick() {
         applyDeferredEntries();
-        for (int index = 0; index < partitions.size(); index++) {
-            partitions.get(index).getFreeSpace().tick();
-        }
+        getActive().forEach(partition -> partition.getFreeSpace().tick());
     }
 
     EntryPrefetcher getPrefetcher() {
@@ -173,6 +234,10 @@ public final class Partitions implements Heartbeats.Groups {
         partitionsByIndex[partition.getIndex()] = partition;
         partitions.add(partition);
         groups.addAll(partition.getGroups());
+        activity.addPartition(partition);
+        partition.getGroups().forEach(group -> group.addHolderListener(() -> holderDisks = null));
+        partition.getReplicas().setRefreshListener(this::recordLayoutChange);
+        recordLayoutChange();
     }
 
     void remove(Partition partition) {
@@ -180,5 +245,14 @@ public final class Partitions implements Heartbeats.Groups {
         partitionsByIndex[partition.getIndex()] = null;
         partitions.remove(partition);
         groups.removeAll(partition.getGroups());
+        activity.removePartition(partition);
+        recordLayoutChange();
+    }
+
+    private void recordLayoutChange() {
+        layoutVersion++;
+        holderDisks = null;
+        listedPeers = null;
+        activity.wakeAll();
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.core.peer;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.raft.Renewals;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Durability;
@@ -21,6 +22,7 @@ import io.domicile.storage.WriteAheadLog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The shard of the same index on another node of this jurisdiction, and the messages that wait to go to it. */
 public final class Peer {
@@ -28,6 +30,15 @@ public final class Peer {
 
     private static final long DUE_NOW = Long.MIN_VALUE;
     private static final long NOT_DUE = Long.MAX_VALUE;
+
+    /** Everything about a peer on which the ticks, claims and answers of an idle group depend. */
+    private record Condition(
+            boolean isReachable,
+            boolean isHealthy,
+            boolean hasStalledWrites,
+            boolean receivesBacklog,
+            boolean isHeartbeatLate,
+            boolean isReplyLate) {}
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -41,6 +52,7 @@ public final class Peer {
     private final Session localSession;
     private final int nodeId;
     private final PeerDiskRecord diskRecord;
+    private final Renewals renewals;
 
     private final Outbox heartbeatOutbox;
     private final Outbox replicationOutbox;
@@ -62,7 +74,9 @@ public final class Peer {
     private boolean hasStalledWrites;
     private boolean hasSlowCheckpoints;
     private boolean hasCheckpointHeadroom;
+    private boolean receivesBacklog;
     private int minLogPriorityLevel;
+    private @Nullable Condition polledCondition;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
     private long frameDueMillis = NOT_DUE;
@@ -90,6 +104,7 @@ public final class Peer {
         this.localSession = localSession;
         this.nodeId = nodeId;
         diskRecord = new PeerDiskRecord(durability, nodeId);
+        renewals = new Renewals(settings.supportMillis());
         heartbeatOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
         replicationOutbox = new Outbox(counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
         bulkOutbox = new Outbox(counters, network, nodeId, Lane.BULK, this::writeEnvelope);
@@ -148,6 +163,24 @@ public final class Peer {
 
     public boolean isHealthy() {
         return healthy && isReachable();
+    }
+
+    public Renewals getRenewals() {
+        return renewals;
+    }
+
+    /** Returns whether the peer has changed since the last call in a way that concerns idle groups. */
+    public boolean pollConditionChange() {
+        renewals.sampleDelays(clock.getNowMillis());
+        Condition previous = polledCondition;
+        polledCondition = new Condition(
+                isReachable(),
+                isHealthy(),
+                hasStalledWrites(),
+                receivesBacklog,
+                renewals.isHeartbeatLate(),
+                renewals.isReplyLate());
+        return !polledCondition.equals(previous);
     }
 
     public boolean hasCapacity() {
@@ -232,6 +265,7 @@ public final class Peer {
         hasStalledWrites = reply.getHasStalledWrites();
         hasSlowCheckpoints = reply.getHasSlowCheckpoints();
         hasCheckpointHeadroom = reply.getHasCheckpointHeadroom();
+        receivesBacklog = reply.getReceivesBacklog();
         minLogPriorityLevel = reply.getMinLogPriority();
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }

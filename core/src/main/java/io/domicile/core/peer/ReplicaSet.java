@@ -25,6 +25,7 @@ public final class ReplicaSet implements ReplicaDirectory {
     private List<Topology.Replica> listed = List.of();
     private List<RemoteReplica> listedOthers = List.of();
     private @Nullable GroupRestart restart;
+    private Runnable refreshListener = () -> {};
 
     public ReplicaSet(LocalShard localShard, Peers peers, Incarnations incarnations, int partition, int localId) {
         this.incarnations = incarnations;
@@ -134,6 +135,10 @@ public final class ReplicaSet implements ReplicaDirectory {
         return new RemoteReplica(partition, localId, replicaId, region, peer);
     }
 
+    public void setRefreshListener(Runnable listener) {
+        refreshListener = listener;
+    }
+
     /** Reads the shard's current topology and recovery plan. */
     public void refresh() {
         listed = localShard.getTopology().listReplicas(localShard.getJurisdiction(), partition);
@@ -149,6 +154,7 @@ public final class ReplicaSet implements ReplicaDirectory {
                 .filter(replica -> replica.nodeId() != localShard.getNodeId())
                 .map(replica -> resolve(replica.id(), peers.get(replica.nodeId()), replica.region()))
                 .toList();
+        refreshListener.run();
     }
 
     private GroupRestart createRestart(RecoveryPlan plan) {

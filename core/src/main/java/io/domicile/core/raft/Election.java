@@ -92,6 +92,10 @@ final class Election {
         }
     }
 
+    boolean isCampaigning() {
+        return phase != Phase.IDLE;
+    }
+
     void cancelCampaign() {
         phase = Phase.IDLE;
         leadershipTransfer = false;
@@ -167,6 +171,9 @@ final class Election {
 
     /** Every vote waits for syncs, so with slow disks no election would end within a fixed timeout. */
     private boolean isDeadlineExpired() {
+        if (clock.getNowMillis() < deadlineMillis) {
+            return false;
+        }
         long slowSyncMillis = members.listOtherVoters().stream()
                 .mapToLong(transport::getSlowSyncMillis)
                 .max()

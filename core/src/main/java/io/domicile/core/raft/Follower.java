@@ -95,11 +95,7 @@ final class Follower {
         return log.getCommitIndex() < unmatchedBaseIndex;
     }
 
-    ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
-        ClaimReply.Builder reply = ClaimReply.newBuilder()
-                .setPartition(claim.getPartition())
-                .setHome(claim.getHome())
-                .setFromReplicaId(identity.getReplicaId());
+    void receiveClaim(Replica from, Claim claim, long round) {
         if (claim.getTerm() >= state.getTerm()) {
             followLeader(from, claim.getTerm());
             support.supportLeader(from);
@@ -110,6 +106,16 @@ final class Follower {
             caughtUp = claim.getCaughtUp();
             state.setSyncDelayMillis(Math.clamp(claim.getSyncDelayMillis(), 0, SyncDelays.MAX_DELAY_MILLIS));
             committer.commitEntries(Math.min(claim.getCommitIndex(), log.getLastIndex()), 0);
+        }
+    }
+
+    /** Returns the answer to {@code claim}. It supports only the leader whose claim this replica has received. */
+    ClaimReply.Builder answerClaim(Claim claim) {
+        ClaimReply.Builder reply = ClaimReply.newBuilder()
+                .setPartition(claim.getPartition())
+                .setHome(claim.getHome())
+                .setFromReplicaId(identity.getReplicaId());
+        if (claim.getTerm() == state.getTerm() && claimSession != 0) {
             reply.setSupported(!state.isRecovering()).setReady(isCaughtUp());
             reply.setAppliedIndex(
                     claim.getNeedsAppliedIndex() && !state.isRecovering() ? committer.getEffectiveIndex() : 0);
@@ -120,6 +126,25 @@ final class Follower {
             }
         }
         return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
+    }
+
+    /** Returns whether this follower is caught up, and the leader's last heartbeat, which is recent, has claimed it. */
+    boolean isIdle() {
+        Replica leader = support.getLeader();
+        return leader != null
+                && isCaughtUp()
+                && unacknowledgedIndex < 0
+                && !isReceivingBacklog()
+                && claimSession == transport.getSession(leader)
+                && claimRound == transport.getRenewals(leader).getHeartbeatRound()
+                && !transport.getRenewals(leader).isHeartbeatLate();
+    }
+
+    /** Adopts the promises that the host has repeated while this replica was suspended. */
+    void applyRenewals() {
+        Renewals renewals = transport.getRenewals(Objects.requireNonNull(support.getLeader()));
+        claimRound = renewals.getHeartbeatRound();
+        support.extendSupport(renewals.getHeartbeatMillis());
     }
 
     /** Ends support, and returns true, if the leader's later heartbeat omitted the claim, which means that it stepped down. */

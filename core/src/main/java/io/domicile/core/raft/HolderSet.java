@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HolderSet {
     private final List<Holder> holders = new ArrayList<>();
-    private Runnable changeListener = () -> {};
+    private final List<Runnable> changeListeners = new ArrayList<>();
 
     /** Returns whether the holder's disk is neither destroyed nor erased. */
     public static boolean isLive(Holder holder) {
@@ -26,12 +26,12 @@ public final class HolderSet {
                 && !existing.getRetired();
     }
 
-    void setChangeListener(Runnable listener) {
-        changeListener = listener;
+    void addChangeListener(Runnable listener) {
+        changeListeners.add(listener);
     }
 
     void merge(Holder holder) {
-        changeListener.run();
+        changeListeners.forEach(Runnable::run);
         Holder existing = find(holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
         if (existing == null) {
             holders.add(holder);

@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
 import static io.domicile.core.raft.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
@@ -8,7 +9,6 @@ import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.AppendReplyOrBuilder;
 import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.ClaimReply;
-import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
@@ -61,6 +61,7 @@ public final class Leader {
     private boolean reconciled;
     private boolean announceCommit;
     private boolean steppedDown;
+    private boolean suspended;
     private boolean wasStorageStalled;
     private long stallStepDownMillis = Long.MIN_VALUE;
     private boolean blockedByStall;
@@ -127,16 +128,21 @@ public final class Leader {
 
     /** Returns whether no other replica can have been elected. */
     public boolean hasLease() {
+        if (suspended && !lease.isValid()) {
+            applyRenewals();
+        }
         return !steppedDown && lease.isValid();
     }
 
-    /** Returns the latest heartbeat round in which a quorum confirmed this leadership. */
+    /** Returns the latest heartbeat round in which a quorum confirmed this leadership. The listener learns of the next. */
     public long getConfirmedRound() {
+        listener.requestTicks();
         return lease.getConfirmedRound();
     }
 
     /** Returns whether a quorum supports a heartbeat that was sent after the clock showed {@code millis}, at any clock rate. */
     public boolean isConfirmedAfter(long millis) {
+        listener.requestTicks();
         return lease.isConfirmedAfter(millis);
     }
 
@@ -171,6 +177,7 @@ public final class Leader {
                 !steppedDown, identity, "index %d is proposed after the leader of term %d stepped down", index, term);
         checkInvariant(
                 entry.getTerm() == term, identity, "an entry of term %d is proposed in term %d", entry.getTerm(), term);
+        listener.requestTicks();
         state.writeEntry(index, entry);
         listener.requestFlush();
         lastMembershipIndex = entry.getMembership() != null ? index : lastMembershipIndex;
@@ -201,6 +208,9 @@ public final class Leader {
                 && !replicator.isWarmingUp()
                 && replicator.isReadyFor(0)
                 && transfer.tryStartTransfer(replicator);
+        if (started) {
+            listener.requestTicks();
+        }
         requestFlushIfPending();
         return started;
     }
@@ -214,31 +224,45 @@ public final class Leader {
         return replicator != null && !claimed && !log.isReconciling() && transfer.tryStartTransfer(replicator);
     }
 
-    /** Adds this leadership to a heartbeat for {@code nodeId}, if that node hosts one of its followers. */
-    public void addClaim(int nodeId, Heartbeat.Builder heartbeat) {
+    /** Returns the claims for a heartbeat to {@code nodeId}, one for each follower there, and adopts their sync delays. */
+    public List<Claim> prepareClaims(int nodeId) {
         claimed = true;
-        boolean needsAppliedIndex = replicators.getAll().stream().anyMatch(Replicator::needsRedundantIndex);
         state.setSyncDelayMillis(SyncDelays.computeLeaderDelayMillis(replicators.getAll()));
+        List<Claim> claims = listClaims(nodeId);
+        for (Claim claim : claims) {
+            requireNonNull(replicators.findReplicator(claim.getToReplicaId()))
+                    .setSlackMillis(claim.getSyncDelayMillis());
+        }
+        return claims;
+    }
+
+    /** Returns what {@link #prepareClaims} would. */
+    public List<Claim> listClaims(int nodeId) {
+        List<Claim> claims = new ArrayList<>(1);
         for (Replicator replicator : replicators.getAll()) {
             if (replicator.getReplica().nodeId() == nodeId) {
-                int slackMillis =
-                        SyncDelays.computeFollowerDelayMillis(replicator, replicators.getAll(), state.getMembership());
-                replicator.setSlackMillis(slackMillis);
-                long commitIndex = Math.min(log.getCommitIndex(), replicator.getMatchIndex());
-                heartbeat.addClaims(Claim.newBuilder()
-                        .setPartition(identity.partition())
-                        .setHome(identity.home())
-                        .setFromReplicaId(identity.getReplicaId())
-                        .setToReplicaId(replicator.getReplica().id())
-                        .setTerm(term)
-                        .setCommitIndex(commitIndex)
-                        .setReplicatedOffset(getReplicatedIndex() - commitIndex)
-                        .setRedundantIndex(replicator.needsRedundantIndex() ? computeRedundantIndex(replicator) : 0)
-                        .setNeedsAppliedIndex(needsAppliedIndex)
-                        .setSyncDelayMillis(slackMillis)
-                        .setCaughtUp(replicator.isCaughtUp()));
+                claims.add(createClaim(replicator));
             }
         }
+        return claims;
+    }
+
+    private Claim createClaim(Replicator replicator) {
+        long commitIndex = Math.min(log.getCommitIndex(), replicator.getMatchIndex());
+        return Claim.newBuilder()
+                .setPartition(identity.partition())
+                .setHome(identity.home())
+                .setFromReplicaId(identity.getReplicaId())
+                .setToReplicaId(replicator.getReplica().id())
+                .setTerm(term)
+                .setCommitIndex(commitIndex)
+                .setReplicatedOffset(getReplicatedIndex() - commitIndex)
+                .setRedundantIndex(replicator.needsRedundantIndex() ? computeRedundantIndex(replicator) : 0)
+                .setNeedsAppliedIndex(replicators.computeMaximum(other -> other.needsRedundantIndex() ? 1 : 0) != 0)
+                .setSyncDelayMillis(
+                        SyncDelays.computeFollowerDelayMillis(replicator, replicators.getAll(), state.getMembership()))
+                .setCaughtUp(replicator.isCaughtUp())
+                .build();
     }
 
     /** Follows the directory: starts and stops replication, and takes the next step of a membership change. */
@@ -283,14 +307,56 @@ public final class Leader {
         }
         sender.receiveClaimReply(reply, heartbeat);
         requestFlushIfPending();
-        long round = Quorums.computeQuorumValue(state.getMembership(), this::getSupportRound);
-        if (round > lease.getConfirmedRound()) {
-            lease.renewFrom(replicators.getAll().stream()
-                    .map(Replicator::getLastSupport)
-                    .filter(candidate -> candidate.getRound() == round)
-                    .findFirst()
-                    .orElseThrow());
+        Replicator supporter = findRenewingSupporter();
+        if (supporter != null) {
+            lease.renewFrom(supporter.getLastSupport(), clock.getNowMillis());
             listener.notifyLeadershipChange();
+        }
+    }
+
+    /** Returns the follower with the oldest support among those of a quorum, or null if that would not extend the lease. */
+    private @Nullable Replicator findRenewingSupporter() {
+        long round = Quorums.computeQuorumValue(state.getMembership(), this::getSupportRound);
+        for (Replicator replicator : replicators.getAll()) {
+            if (round > lease.getConfirmedRound() && replicator.getLastSupport().getRound() == round) {
+                return replicator;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a quorum renews the lease, and there is nothing to replicate, transfer or reconfigure. */
+    boolean isIdle() {
+        List<Replica> voters = members.listOtherVoters();
+        return isServing()
+                && !commitDeferred
+                && !blockedByStall
+                && !needsStalledFollower()
+                && transfer.isIdle()
+                && replicators.getAll().size() == voters.size()
+                && replicators.getAll().stream()
+                        .allMatch(other -> other.isIdle() && voters.contains(other.getReplica()))
+                && replicators.getAll().stream().anyMatch(Replicator::isSupporting);
+    }
+
+    void suspend() {
+        suspended = true;
+    }
+
+    /** Does what the omitted ticks and heartbeat replies would have done. */
+    void resume() {
+        applyRenewals();
+        suspended = false;
+        lastProgressMillis = clock.getNowMillis();
+        commitTimer.start(lastProgressMillis, COMMIT_TIMEOUT_MILLIS);
+    }
+
+    /** Extends the lease by the support that the followers have repeated while this leader was suspended. */
+    void applyRenewals() {
+        replicators.getAll().forEach(Replicator::applyRenewals);
+        Replicator supporter = findRenewingSupporter();
+        if (supporter != null) {
+            lease.renewFrom(supporter.getLastSupport(), supporter.getRenewals().getReplyMillis());
         }
     }
 

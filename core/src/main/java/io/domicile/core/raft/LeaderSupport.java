@@ -51,6 +51,11 @@ final class LeaderSupport {
         supportUntilMillis = clock.getNowMillis() + supportMillis;
     }
 
+    /** Promises the present leader the whole support time from {@code startMillis} on. */
+    void extendSupport(long startMillis) {
+        supportUntilMillis = Math.max(supportUntilMillis, startMillis + supportMillis);
+    }
+
     /** Keeps whatever promise an earlier process may have given. No withdrawal ends this one early. */
     void supportUnknownLeader() {
         inheritedUntilMillis = clock.getNowMillis() + supportMillis;

@@ -50,6 +50,13 @@ final class LeadershipTransfer {
         return transferee != null;
     }
 
+    /** Returns whether no transfer is in progress, and none will start while the health of the nodes stays the same. */
+    boolean isIdle() {
+        return transferee == null
+                && replicators.getAll().stream()
+                        .noneMatch(other -> other.getReplica().region() == identity.home() && other.isHealthy());
+    }
+
     void tick() {
         long nowMillis = clock.getNowMillis();
         if (nowMillis < deadlineMillis + (transferee == null ? 0 : transferee.getSlowSyncMillis())) {

@@ -44,12 +44,12 @@ final class Lease {
     }
 
     /** Extends the lease from {@code oldestSupport}, the reply with the lowest round among those of a quorum. */
-    void renewFrom(HeartbeatReply oldestSupport) {
+    void renewFrom(HeartbeatReply oldestSupport, long arrivalMillis) {
         long leaseMillis = (long) (supportMillis * LEASE_FRACTION);
         confirmedRound = oldestSupport.getRound();
         confirmedSendMillis = oldestSupport.getSentAtMillis();
         leaseUntilMillis = oldestSupport.getSentAtMillis() + leaseMillis;
         leaseUntilWallMillis = oldestSupport.getSentAtWallMillis() + leaseMillis;
-        lastSupportMillis = clock.getNowMillis();
+        lastSupportMillis = arrivalMillis;
     }
 }

@@ -35,6 +35,15 @@ final class Members {
         return directory.getListed().contains(localReplica);
     }
 
+    /** Returns whether this replica is a listed voter, the directory lists only voters, and none is being replaced. */
+    boolean isStable() {
+        return isLocalVoter()
+                && isLocalListed()
+                && !state.getMembership().hasIncoming()
+                && findRestart() == null
+                && listRemoteReplicas().size() == listOtherVoters().size();
+    }
+
     @Nullable
     GroupRestart findRestart() {
         return directory.findRestart();

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A replica leads at most once per term, so one that steps down never holds a lease in that term again.
+ *
+ * <p>The host may {@link #suspend} a replica that {@link #isIdle}, and then omits its ticks and its unchanged claims and
+ * answers. Every other event resumes it first, through {@link RaftListener#requestTicks}.
  */
 public final class RaftGroup implements EntryReader {
     /** After a withdrawal, the time left to a transferee that the leader may have chosen. */
@@ -64,6 +67,7 @@ public final class RaftGroup implements EntryReader {
     private final Election election;
     private final LogCompactor compactor;
     private @Nullable Leader leader;
+    private boolean suspended;
 
     /** The term of the last entry when {@link #tryCommitPrefix} found the uncommitted ones obsolete, and its index. */
     private long obsoleteTerm;
@@ -168,14 +172,14 @@ public final class RaftGroup implements EntryReader {
         return state.getHolders();
     }
 
-    /** Returns the committed holders, and those of later entries, which may have committed before a restart. */
-    public Stream<Holder> streamLoggedHolders() {
-        return Stream.concat(getHolders().stream(), log.streamUncommittedHolders());
+    /** Returns the holders of the entries above the commit index, which may have committed before a restart. */
+    public Stream<Holder> streamUncommittedHolders() {
+        return log.streamUncommittedHolders();
     }
 
-    /** Sets the action that runs whenever a result of {@link #findHolder} may change. */
-    public void setHolderListener(Runnable holderListener) {
-        log.getHolders().setChangeListener(holderListener);
+    /** Adds an action that runs whenever a result of {@link #findHolder} may change. */
+    public void addHolderListener(Runnable holderListener) {
+        log.getHolders().addChangeListener(holderListener);
     }
 
     public @Nullable Holder findHolder(int replicaId, int nodeId, long diskId) {
@@ -194,11 +198,13 @@ public final class RaftGroup implements EntryReader {
 
     /** Passes the retained entries that have {@code ownerKey} through {@link StateMachine#filterEntry} again. */
     public void filterEntries(long ownerKey) {
+        wake();
         log.forEachIndex(ownerKey, this::filterEntry);
     }
 
     /** Replaces the payload of an unapplied entry, also in the storage. {@code replacement} must not be longer. */
     public void replaceEntry(long index, LogEntry replacement) {
+        wake();
         state.replaceEntry(index, replacement);
     }
 
@@ -354,10 +360,12 @@ public final class RaftGroup implements EntryReader {
 
     /** Processes an append. Each of its {@code entries} needs to be valid only until the next is requested. */
     public void receiveAppend(Replica from, AppendOrBuilder header, Iterator<? extends LogEntry> entries) {
+        wake();
         follower.receiveAppend(from, header, entries);
     }
 
     public void receiveAppendReply(Replica from, AppendReplyOrBuilder reply) {
+        wake();
         observeTerm(reply.getTerm());
         if (leader != null && reply.getTerm() == state.getTerm()) {
             leader.receiveAppendReply(from, reply);
@@ -366,6 +374,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Processes a message other than an append or its reply. */
     public void receiveMessage(Replica from, PeerMessage message) {
+        wake();
         switch (message.getBodyCase()) {
             case VOTE_REQUEST -> receiveVoteRequest(from, message.getVoteRequest());
             case VOTE_REPLY -> election.receiveVoteReply(from, message.getVoteReply());
@@ -391,9 +400,15 @@ public final class RaftGroup implements EntryReader {
         election.receiveVoteRequest(candidate, request, leader != null);
     }
 
-    /** Answers a claim that {@link Leader#addClaim} put into the heartbeat of {@code round}. */
-    public ClaimReply.Builder receiveClaim(Replica from, Claim claim, long round) {
-        ClaimReply.Builder reply = follower.receiveClaim(from, claim, round);
+    /** Processes a result of {@link Leader#prepareClaims} that the heartbeat of {@code round} lists or repeats. */
+    public void receiveClaim(Replica from, Claim claim, long round) {
+        checkResumed();
+        follower.receiveClaim(from, claim, round);
+    }
+
+    /** Returns the answer to {@code claim}, which has been passed to {@link #receiveClaim}. */
+    public ClaimReply.Builder answerClaim(Replica from, Claim claim) {
+        ClaimReply.Builder reply = follower.answerClaim(claim);
         reply.setNeedsLeaderForQuorum(needsForQuorum(from));
         // A leader with an older directory must not promote a replica that is about to be erased.
         return reply.setReady(reply.getReady() && members.isLocalListed());
@@ -401,6 +416,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Processes {@code reply}, which arrived in {@code heartbeat}. That echoes the round and send times of the claim. */
     public void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
+        checkResumed();
         observeTerm(reply.getTerm());
         if (leader != null && reply.getTerm() == state.getTerm()) {
             leader.receiveClaimReply(reply, heartbeat);
@@ -440,7 +456,57 @@ public final class RaftGroup implements EntryReader {
         return leader != null ? leader.getReplicatedIndex() : follower.getReplicatedIndex();
     }
 
+    /**
+     * Returns whether ticks, and repetitions of the last claims and answers, would only renew the support or the lease. That
+     * lasts until the next event, or a change of the directory, of a node's health or reachability, or of its {@link Renewals}'
+     * delays. The local node must be healthy.
+     */
+    public boolean isIdle() {
+        if (suspended && leader != null) {
+            leader.applyRenewals();
+        } else if (suspended) {
+            follower.applyRenewals();
+        }
+        return stateMachine.getAppliedIndex() == log.getLastIndex()
+                && (leader != null ? leader.isIdle() : follower.isIdle() && !election.isCampaigning())
+                && !isReconciling()
+                && members.isStable();
+    }
+
+    /** Requires {@link #isIdle}. */
+    public void suspend() {
+        suspended = true;
+        if (leader != null) {
+            leader.suspend();
+        }
+    }
+
+    /** Follows {@link #suspend}. It precedes the record of a changed claim or answer in the {@link Renewals}. */
+    public void resume() {
+        suspended = false;
+        if (leader != null) {
+            leader.resume();
+        } else {
+            follower.applyRenewals();
+        }
+    }
+
+    /** Makes the host resume this replica, or postpone its suspension. */
+    public void wake() {
+        listener.requestTicks();
+    }
+
+    private void checkResumed() {
+        checkInvariant(
+                !suspended,
+                identity,
+                "a suspended replica with term %d and last index %d gets a tick or a claim",
+                state.getTerm(),
+                log.getLastIndex());
+    }
+
     public void tick() {
+        checkResumed();
         state.saveCommitIndex(settings.backlogEntryCount());
         if (leader != null) {
             leader.tick();
@@ -461,6 +527,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Forgets what {@code nodeId} acknowledged, because its new session may have lost it. */
     public void resetSession(int nodeId) {
+        wake();
         if (leader != null) {
             leader.resetSession(nodeId);
         }
@@ -480,6 +547,7 @@ public final class RaftGroup implements EntryReader {
      * changes. Returns false while some wait for their slice.
      */
     public boolean tryCommitPrefix(LogBase base, long peerTerm) {
+        wake();
         long index = log.findCommittedIndex(base);
         if (index > log.getCommitIndex() && leader == null) {
             observeTerm(peerTerm);
@@ -505,6 +573,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Adopts a peer's applied index, once the state machine durably holds everything that the peer had applied. */
     public void raiseBase(LogBase base) {
+        wake();
         if (base.getIndex() > log.getCommitIndex() && !log.contains(base.getIndex(), base.getTerm())) {
             stepDown();
             stateMachine.notifyTruncation(log.getCommitIndex() + 1);
@@ -516,6 +585,7 @@ public final class RaftGroup implements EntryReader {
 
     /** Becomes a follower that knows no leader. Support that this replica has promised stays in force. */
     public void stepDown() {
+        wake();
         election.cancelCampaign();
         committer.clearBacklog();
         follower.forgetLeader();

@@ -11,6 +11,9 @@ public interface RaftListener {
     /** This replica stopped leading, so its uncommitted entries have an unknown outcome. */
     void notifyStepDown();
 
+    /** An event needs the replica's timers, so the host must call {@link RaftGroup#resume} now if it has suspended it. */
+    void requestTicks();
+
     /** The replica may have something to send, so the host must call {@link RaftGroup#flush} at the end of the batch. */
     void requestFlush();
 

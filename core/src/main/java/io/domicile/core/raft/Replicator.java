@@ -283,6 +283,39 @@ final class Replicator {
         return lastSupport;
     }
 
+    /** Returns whether the follower has the whole log and renews its support, or else is known to be unreachable. */
+    boolean isIdle() {
+        if (isMerging() || isHealthy() != (healthySinceMillis != NOT_READY)) {
+            return false;
+        }
+        if (!isReachable()) {
+            return recovering && !caughtUp;
+        }
+        return isSupporting()
+                && streaming
+                && caughtUp
+                && quorumIndex == log.getLastIndex()
+                && sampledLastIndex == log.getLastIndex()
+                && lastSupport.getRound() == getRenewals().getReply().getRound()
+                && !getRenewals().isReplyLate();
+    }
+
+    /** Returns whether the follower's last answer supported this leadership, and it has been reachable since. */
+    boolean isSupporting() {
+        return !recovering && lastSupport.getRound() > 0;
+    }
+
+    Renewals getRenewals() {
+        return transport.getRenewals(replica);
+    }
+
+    /** Adopts the support that the follower has repeated while the leader was suspended. */
+    void applyRenewals() {
+        if (isSupporting()) {
+            lastSupport = getRenewals().getReply();
+        }
+    }
+
     void receiveClaimReply(ClaimReply reply, HeartbeatReply heartbeat) {
         if (reply.getSupported() && heartbeat.getRound() > lastSupport.getRound()) {
             lastSupport = heartbeat;

@@ -35,6 +35,8 @@ public interface Transport {
     /** Returns the id of the established session with the node of {@code replica}, or 0. */
     long getSession(Replica replica);
 
+    Renewals getRenewals(Replica replica);
+
     /** Returns whether messages have recently passed in both directions. */
     boolean isReachable(Replica replica);
 

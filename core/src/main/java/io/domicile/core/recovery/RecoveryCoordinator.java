@@ -1,6 +1,7 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.move.Border;
+import io.domicile.core.partition.HolderDisk;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.ReplicaLifecycle;
@@ -31,6 +32,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -227,7 +229,7 @@ public final class RecoveryCoordinator {
         responder.tick();
         writeTimeRecorder.tick();
         Set<Leader> leaders = new LinkedHashSet<>();
-        for (Partition partition : partitions.getAll()) {
+        for (Partition partition : partitions.getActive()) {
             for (RaftGroup group : partition.getGroups()) {
                 Leader leader = group.getLeader();
                 if (leader != null && group.getMembership().getReconciling()) {
@@ -283,14 +285,14 @@ public final class RecoveryCoordinator {
     }
 
     private List<Holder> listReleasedDisks() {
-        return partitions.getGroups().stream()
-                .flatMap(RaftGroup::streamLoggedHolders)
-                .filter(Holder::hasRelease)
-                .map(holder -> holder.toBuilder()
-                        .clearRelease()
-                        .clearReplicaId()
-                        .clearIncarnation()
-                        .build())
+        // Only an active group has uncommitted holders.
+        return Stream.concat(
+                        partitions.listHolderDisks().stream(),
+                        partitions.getActiveGroups().stream()
+                                .flatMap(RaftGroup::streamUncommittedHolders)
+                                .map(HolderDisk::new))
+                .filter(HolderDisk::isReleased)
+                .map(HolderDisk::toHolder)
                 .distinct()
                 .toList();
     }

@@ -4,7 +4,10 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Incarnations;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Logs the wall clock after new entries, so that an old disk can state its age. A write itself does no work for this. */
 final class WriteTimeRecorder {
@@ -13,7 +16,10 @@ final class WriteTimeRecorder {
     private final RecoveryContext context;
     private final Incarnations incarnations;
     /** The last index of each group, when it was last caught up. */
-    private Map<RaftGroup, Long> lastIndexes = Map.of();
+    private final Map<RaftGroup, Long> lastIndexes = new HashMap<>();
+
+    /** The partitions that have been active since the last check. */
+    private final Set<Partition> recentPartitions = new LinkedHashSet<>();
 
     private long nextCheckMillis;
 
@@ -24,22 +30,27 @@ final class WriteTimeRecorder {
 
     /** The entries that a lagging replica receives are old, so only a group that is caught up counts. */
     void tick() {
+        recentPartitions.addAll(context.partitions().getActive());
         if (context.clock().getNowMillis() < nextCheckMillis
                 || !context.health().hasCapacity()) {
             return;
         }
         nextCheckMillis = context.clock().getNowMillis() + INTERVAL_MILLIS;
-        Map<RaftGroup, Long> indexes = new HashMap<>();
         boolean hasNewEntries = false;
-        for (RaftGroup group : context.partitions().getGroups()) {
-            if (isServingCustomers(group)) {
-                indexes.put(group, group.getLastIndex());
-                hasNewEntries |= group.getLastIndex() > lastIndexes.getOrDefault(group, 0L);
-            } else {
-                indexes.put(group, lastIndexes.getOrDefault(group, group.getLastIndex()));
+        for (Partition partition : recentPartitions) {
+            for (RaftGroup group : partition.getGroups()) {
+                if (isServingCustomers(group)) {
+                    hasNewEntries |= group.getLastIndex() > lastIndexes.getOrDefault(group, 0L);
+                    lastIndexes.put(group, group.getLastIndex());
+                } else {
+                    lastIndexes.putIfAbsent(group, group.getLastIndex());
+                }
             }
         }
-        lastIndexes = indexes;
+        recentPartitions.clear();
+        if (lastIndexes.size() > context.partitions().getGroups().size()) {
+            lastIndexes.keySet().retainAll(new HashSet<>(context.partitions().getGroups()));
+        }
         if (hasNewEntries) {
             incarnations.setNewestWriteMillis(
                     context.clock().getWallMillis(),

@@ -40,6 +40,12 @@ public enum Counter {
     PEER_MESSAGES_SENT,
     BULK_APPENDS_SENT,
     HEARTBEATS_SENT,
+    /** The claims that heartbeats have listed, because they had changed. */
+    CLAIMS_SENT,
+    GROUP_TICKS,
+    PARTITIONS_SUSPENDED,
+    /** Suspended partitions in which an audit has found work. Each is a bug. */
+    WAKEUPS_MISSED,
     VOTE_MESSAGES_SENT,
     ELECTIONS_WON,
     UNANIMOUS_ELECTIONS_WON,

@@ -7,6 +7,7 @@ import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Append;
 import io.domicile.protocol.wire.AppendReply;
+import io.domicile.protocol.wire.Claim;
 import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.Membership;
@@ -204,7 +205,7 @@ final class TestReplica
                     .setSentAtMillis(clock.getNowMillis())
                     .setSentAtWallMillis(wallMillis);
             if (group.getLeader() != null) {
-                group.getLeader().addClaim(to.nodeId(), builder);
+                builder.addAllClaims(group.getLeader().prepareClaims(to.nodeId()));
             }
             Heartbeat heartbeat = builder.build();
             transmitMessage(
@@ -417,6 +418,14 @@ final class TestReplica
     }
 
     @Override
+    public Renewals getRenewals(Replica replica) {
+        throw new AssertionError("the replica is never suspended");
+    }
+
+    @Override
+    public void requestTicks() {}
+
+    @Override
     public void requestFlush() {
         flushRequested = true;
     }
@@ -476,9 +485,10 @@ final class TestReplica
                 .setRound(heartbeat.getRound())
                 .setSentAtMillis(heartbeat.getSentAtMillis())
                 .setSentAtWallMillis(heartbeat.getSentAtWallMillis());
-        heartbeat
-                .getClaimsList()
-                .forEach(claim -> builder.addClaims(group.receiveClaim(from, claim, heartbeat.getRound())));
+        for (Claim claim : heartbeat.getClaimsList()) {
+            group.receiveClaim(from, claim, heartbeat.getRound());
+            builder.addClaims(group.answerClaim(from, claim));
+        }
         group.checkWithdrawal(from.nodeId(), heartbeat.getRound());
         HeartbeatReply reply =
                 builder.setReceivesBacklog(group.isReceivingBacklog()).build();

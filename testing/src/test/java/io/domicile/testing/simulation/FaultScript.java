@@ -170,7 +170,7 @@ final class FaultScript {
         });
     }
 
-    private void initializeCustomer() {
+    void initializeCustomer() {
         assertThat(call(EU, createCustomer(0)).hasPlacement()).isTrue();
         write(EU, "key", "old");
     }

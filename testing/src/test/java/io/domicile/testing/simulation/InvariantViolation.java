@@ -18,6 +18,7 @@ final class InvariantViolation extends AssertionError {
         RECEIPT,
         MEMBERSHIP,
         PROTOCOL,
+        WAKE_UP,
         RECOVERY,
         /** A restored customer is served only with all records of one restore. */
         RESTORE,

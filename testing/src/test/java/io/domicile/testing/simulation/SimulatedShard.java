@@ -350,8 +350,16 @@ final class SimulatedShard implements Network {
                 return;
             }
             writableTickCount += log.hasCapacity() ? 1 : 0;
-            execute(shard::tick);
+            execute(this::runTick);
         }
+    }
+
+    private void runTick() {
+        shard.tick();
+        require(
+                shard.auditNextPartition() == 0,
+                Invariant.WAKE_UP,
+                () -> machine + " has left a partition suspended that had work");
     }
 
     private void requestFlush() {
