@@ -36,6 +36,10 @@ tests:
       - {series: 'domicile_disk_size_bytes{job="domicile",instance="bad"}', values: '1000x60'}
       - {series: 'domicile_disk_free_bytes{job="domicile",instance="ok"}', values: '900x60'}
       - {series: 'domicile_disk_free_bytes{job="domicile",instance="bad"}', values: '900-5x60'}
+      - {series: 'domicile_index_bytes{job="domicile",instance="ok",shard="0",kind="limit"}', values: '1000x60'}
+      - {series: 'domicile_index_bytes{job="domicile",instance="bad",shard="0",kind="limit"}', values: '1000x60'}
+      - {series: 'domicile_index_bytes{job="domicile",instance="ok",shard="0",kind="used"}', values: '700x60'}
+      - {series: 'domicile_index_bytes{job="domicile",instance="bad",shard="0",kind="used"}', values: '900x60'}
       - {series: 'domicile_map_version{job="domicile",instance="ok",map="eu"}', values: '2x60'}
       - {series: 'domicile_map_version{job="domicile",instance="bad",map="eu"}', values: '1x60'}
       - {series: 'domicile_certificate_expiry_timestamp_seconds{job="domicile",instance="ok",certificate="node"}', values: '9000000x60'}
@@ -51,4 +55,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (count by (instance, alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{instance="bad"}', value: 18}]
+        exp_samples: [{labels: '{instance="bad"}', value: 19}]

@@ -109,6 +109,15 @@ groups:
           summary: "The data volume has less than 20% free space, or will be full within 4 hours."
           action: "Enlarge the volume, or add a node to the region. Never delete files in the data directory."
 
+      - alert: DomicileIndexFilling
+        expr: >-
+          domicile_index_bytes{kind="used"} / ignoring (kind) domicile_index_bytes{kind="limit"} > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The customer index uses over 80% of its memory. At 100% the shard creates no customer."
+          action: "Raise memory_mib, or add a node to the region."
+
       - alert: DomicileMapOutdated
         expr: >-
           domicile_map_version < on (job, map) group_left () max by (job, map) (domicile_map_version offset 2m)

@@ -109,6 +109,8 @@ final class OperatorCommands {
                 .setDiskId(localShard.getDiskId())
                 .setStoredBytes(store.getStoredBytes())
                 .setCustomerCount(store.getCustomerCount())
+                .setIndexBytes(store.getIndexBytes())
+                .setIndexLimitBytes(store.getIndexLimitBytes())
                 .setDiskFull(health.isDiskFull())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())

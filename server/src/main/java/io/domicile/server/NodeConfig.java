@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param logLevel one of {@link #LOG_LEVELS}
  * @param caFile the certificate of the own jurisdiction's authority
  * @param foreignCaFiles the certificate of each other jurisdiction's authority, by jurisdiction name
- * @param memoryMib the memory that the record stores of all shards may use for caches and buffers
+ * @param memoryMib the memory that the record stores of all shards may use for indexes, caches and buffers
  * @param listen where to bind, if that differs from the node's address in the topology
  * @param dialOverrides where to connect to other nodes, by node name, if that differs from the topology
  * @param deadNodeDelaySeconds how long a node must be silent before its replicas are rebuilt elsewhere; null for 300

@@ -304,6 +304,12 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the number of customers with a header. */
     long getCustomerCount();
 
+    /** Returns the memory that the index of the customers takes outside the heap. */
+    long getIndexBytes();
+
+    /** Returns the {@link #getIndexBytes} from which no customer should be created. The store itself refuses no change. */
+    long getIndexLimitBytes();
+
     /** Returns the size of the changes that await a checkpoint. */
     long getDirtyBytes();
 

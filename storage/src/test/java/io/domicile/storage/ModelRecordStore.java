@@ -88,6 +88,16 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getIndexBytes() {
+        return 0;
+    }
+
+    @Override
+    public long getIndexLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public long getCustomerCount() {
         return customers.size();
     }

@@ -40,7 +40,7 @@ public final class InitCommand implements Callable<Integer> {
             names = "--memory-mib",
             paramLabel = "MIB",
             defaultValue = "2048",
-            description = "Store memory of each node, outside the Java heap. Default: ${DEFAULT-VALUE}.")
+            description = "Memory of each node for its index and caches. Default: ${DEFAULT-VALUE}.")
     private int memoryMib;
 
     private record Result(String clusterId, Path directory, int shardCount, int partitionCount, List<Node> nodes) {}

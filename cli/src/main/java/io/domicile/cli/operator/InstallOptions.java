@@ -16,7 +16,7 @@ final class InstallOptions extends DirectoryOption {
             names = "--memory-mib",
             paramLabel = "MIB",
             defaultValue = "2048",
-            description = "Store memory of a new node, outside the Java heap. Default: ${DEFAULT-VALUE}.")
+            description = "Memory of a new node for its index and caches. Default: ${DEFAULT-VALUE}.")
     private int memoryMib;
 
     private record Result(List<Node> nodes) {}

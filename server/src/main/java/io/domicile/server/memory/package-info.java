@@ -1,4 +1,4 @@
-/** Sizes the heap of a process and backs it with huge pages. */
+/** Divides the memory of a process, sizes its heap and backs that with huge pages. */
 @NullMarked
 package io.domicile.server.memory;
 

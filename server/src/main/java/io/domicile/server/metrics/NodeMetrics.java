@@ -212,6 +212,9 @@ public final class NodeMetrics {
         Gauge storage = createGauge("domicile_storage_bytes", "Sizes of the shard's store, log and unsaved changes")
                 .labelNames("shard", "kind")
                 .register(current);
+        Gauge indexMemory = createGauge("domicile_index_bytes", "Memory of the shard's customer index, and its limit")
+                .labelNames("shard", "kind")
+                .register(current);
         Gauge debt = createGauge("domicile_background_debt", "0 if the work is on time, and 1 if it no longer pauses")
                 .labelNames("shard", "work")
                 .register(current);
@@ -243,6 +246,8 @@ public final class NodeMetrics {
                 storage.labelValues(shard, "live").set((double) status.getLiveBytes());
                 storage.labelValues(shard, "log").set((double) status.getLogBytes());
                 storage.labelValues(shard, "unsaved").set((double) status.getUnsavedBytes());
+                indexMemory.labelValues(shard, "used").set((double) status.getIndexBytes());
+                indexMemory.labelValues(shard, "limit").set((double) status.getIndexLimitBytes());
                 debt.labelValues(shard, "checkpoint").set(status.getCheckpointDebt());
                 debt.labelValues(shard, "cleaning").set(status.getCleaningDebt());
                 status.getCountersMap()

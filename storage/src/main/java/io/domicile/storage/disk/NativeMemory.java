@@ -38,6 +38,9 @@ public final class NativeMemory {
     static final int MADV_RANDOM = 1;
     static final int MADV_WILLNEED = 3;
 
+    /** The largest size of an ordinary page on the supported processors. */
+    private static final int MAX_PAGE_BYTES = 64 << 10;
+
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final int PROT_READ_WRITE = 0x3;
@@ -97,9 +100,13 @@ public final class NativeMemory {
         callFunction(FREE, memory);
     }
 
-    /** Returns whole pages of a mapping to the system at once. They stay mapped, and read as zeros. */
+    /** Zeroes private, anonymous memory. Its whole pages return to the system at once, and stay mapped. */
     public static void releasePages(MemorySegment memory) {
-        if (adviseKernel(memory, MADV_DONTNEED) != 0) {
+        long startOffset = Math.min(memory.byteSize(), -memory.address() & (MAX_PAGE_BYTES - 1));
+        MemorySegment pages = memory.asSlice(startOffset, (memory.byteSize() - startOffset) & -MAX_PAGE_BYTES);
+        memory.asSlice(0, startOffset).fill((byte) 0);
+        memory.asSlice(startOffset + pages.byteSize()).fill((byte) 0);
+        if (pages.byteSize() > 0 && adviseKernel(pages, MADV_DONTNEED) != 0) {
             throw new IllegalStateException("madvise cannot release " + memory.byteSize() + " bytes of memory");
         }
     }

@@ -59,11 +59,15 @@ import org.jspecify.annotations.Nullable;
  * A record store that clusters data by customer, so that erasing a customer costs as much as its own bytes.
  *
  * <p>A scan's visitor may read the store but must not change it. While the disk is full a checkpoint waits, and calls
- * of {@link #hasCapacity} and {@link #getDirtyBytes} resume it once there is space.
+ * of {@link #hasCapacity} and {@link #getDirtyBytes} resume it once there is space. The latter also shrinks the
+ * record cache as the index grows.
  */
 public final class SegmentStore implements RecordStore {
     /** Bounds the bytes that a checkpoint writes per dirty byte, merges included, in all but rare cases. */
     private static final int CHECKPOINT_SPACE_FACTOR = 2;
+
+    /** The record cache starts to shrink when less than this fraction of the native memory is free. */
+    private static final int CACHE_MARGIN_DIVISOR = 16;
 
     private final Storage storage;
     private final DamageMarker damageMarker;
@@ -213,6 +217,16 @@ public final class SegmentStore implements RecordStore {
     @Override
     public void prefetchChanges() {
         prefetcher.prefetchChanges();
+    }
+
+    @Override
+    public long getIndexBytes() {
+        return index.getUsedBytes();
+    }
+
+    @Override
+    public long getIndexLimitBytes() {
+        return storage.settings().getIndexLimitBytes();
     }
 
     @Override
@@ -431,6 +445,8 @@ public final class SegmentStore implements RecordStore {
         if (spareAllocator.pollNewDemand()) {
             pipeline.startNextStep();
         }
+        long nativeBytes = storage.settings().nativeBytes();
+        cache.limitSize(nativeBytes - getIndexBytes(), nativeBytes / CACHE_MARGIN_DIVISOR);
         return buffer.getDirtyBytes();
     }
 

@@ -115,6 +115,16 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
+    public long getIndexBytes() {
+        return delegate.getIndexBytes();
+    }
+
+    @Override
+    public long getIndexLimitBytes() {
+        return delegate.getIndexLimitBytes();
+    }
+
+    @Override
     public long getCustomerCount() {
         return delegate.getCustomerCount();
     }

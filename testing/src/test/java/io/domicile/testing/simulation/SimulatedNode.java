@@ -53,6 +53,9 @@ final class SimulatedNode implements DiskListener {
     /** A start replays the log as if an earlier release had written it. */
     boolean hasLegacyLog;
 
+    /** The {@code SegmentStoreSettings.nativeBytes} from the next start on. */
+    long storeNativeBytes = Long.MAX_VALUE;
+
     /** The operator confirms a refused founding, which is correct unless a test repeats the bootstrap. */
     boolean confirmsFounding = true;
 

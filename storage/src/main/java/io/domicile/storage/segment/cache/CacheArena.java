@@ -10,6 +10,8 @@ import java.nio.ByteOrder;
  * The memory of a cache: a table, followed by a ring that is allocated in order. A <em>position</em> counts the lines
  * that were ever allocated, so it is never reused. The ring evicts one block at a time by zeroing it, and no allocation
  * spans two blocks. An allocation is therefore either intact or all zeros.
+ *
+ * <p>Under a size limit a lap ends early. The rest of the ring is then evicted by returning its memory to the system.
  */
 final class CacheArena {
     static final int LINE_BYTES = 64;
@@ -18,6 +20,8 @@ final class CacheArena {
     private static final int MAX_BLOCK_BYTES = 32 << 10;
     private static final int MIN_BLOCK_COUNT = 4;
     private static final int POPULATION_STEP_BYTES = 2 * NativeMemory.HUGE_PAGE_BYTES;
+    private static final int MAX_RELEASED_BLOCKS = 128;
+    private static final int MAX_SKIPPED_BLOCKS = 2;
     private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];
 
     private final ByteBuffer bytes;
@@ -37,6 +41,12 @@ final class CacheArena {
 
     private boolean isPopulating;
 
+    /** No block starts at or after this offset. */
+    private int limitOffset;
+
+    /** While the rest of a lap is being released, the former {@link #populatedBytes}. Otherwise 0. */
+    private int releaseEndOffset;
+
     CacheArena(int tableBytes, int ringBytes, WorkQueue populationQueue) {
         this.populationQueue = populationQueue;
         ringOffset = tableBytes;
@@ -55,6 +65,7 @@ final class CacheArena {
             bytes = memory.asByteBuffer();
             populatedBytes = tableBytes;
         }
+        limitOffset = sizeBytes;
         bytes.order(ByteOrder.nativeOrder());
     }
 
@@ -70,9 +81,30 @@ final class CacheArena {
         return lapPosition;
     }
 
-    /** Returns whether less than three quarters of the ring were ever allocated. */
+    /** Returns whether less than three quarters of the usable ring were ever allocated. */
     boolean hasUnusedCapacity() {
-        return nextPosition < 3L * ringLines - ringLines / 4;
+        int usableLines = (limitOffset - ringOffset) / LINE_BYTES;
+        return nextPosition < 2L * ringLines + usableLines - usableLines / 4;
+    }
+
+    /**
+     * Makes native memory shrink to about {@code limitBytes} within two laps. While it exceeds that by more than {@code
+     * toleranceBytes}, each call also advances the ring.
+     */
+    void limitSize(long limitBytes, long toleranceBytes) {
+        if (!bytes.isDirect()) {
+            return;
+        }
+        limitOffset = Math.clamp(limitBytes, ringOffset + MIN_BLOCK_COUNT * MAX_BLOCK_BYTES, bytes.capacity());
+        for (int count = 0;
+                count < MAX_SKIPPED_BLOCKS && getResidentBytes() - limitOffset - MAX_BLOCK_BYTES > toleranceBytes;
+                count++) {
+            tryStartBlock();
+        }
+    }
+
+    int getResidentBytes() {
+        return Math.max(populatedBytes, releaseEndOffset);
     }
 
     boolean isEvicted(long position) {
@@ -116,12 +148,12 @@ final class CacheArena {
     }
 
     private boolean tryStartBlock() {
-        if (blockEndPosition == lapPosition + ringLines) {
-            lapPosition = blockEndPosition;
+        if ((releaseEndOffset != 0 || getOffset(blockEndPosition) >= limitOffset) && !tryEndLap()) {
+            return false;
         }
         int offset = getOffset(blockEndPosition);
         int reserveBytes = POPULATION_STEP_BYTES + (offset - ringOffset) / 8;
-        if (populatedBytes - offset < reserveBytes && populatedBytes < bytes.capacity() && !isPopulating) {
+        if (populatedBytes - offset < reserveBytes && populatedBytes < getUsableEndOffset() && !isPopulating) {
             populateNextStep();
         }
         if (offset + getBlockBytes() > populatedBytes) {
@@ -133,8 +165,35 @@ final class CacheArena {
         return true;
     }
 
+    private int getUsableEndOffset() {
+        return ringOffset + Math.ceilDiv(limitOffset - ringOffset, getBlockBytes()) * getBlockBytes();
+    }
+
+    /** Returns false if it has only released a part of the lap's remaining blocks. */
+    private boolean tryEndLap() {
+        if (isPopulating) {
+            return false;
+        }
+        int offset = getOffset(blockEndPosition);
+        releaseEndOffset = getResidentBytes();
+        populatedBytes = Math.min(populatedBytes, offset);
+        int byteCount = Math.min(releaseEndOffset - offset, MAX_RELEASED_BLOCKS * MAX_BLOCK_BYTES);
+        if (byteCount > 0) {
+            NativeMemory.releasePages(MemorySegment.ofBuffer(bytes.slice(offset, byteCount)));
+        }
+        if (offset + byteCount < releaseEndOffset) {
+            blockEndPosition += byteCount / LINE_BYTES;
+        } else {
+            releaseEndOffset = 0;
+            lapPosition += ringLines;
+            blockEndPosition = lapPosition;
+        }
+        nextPosition = blockEndPosition;
+        return releaseEndOffset == 0;
+    }
+
     private void populateNextStep() {
-        int byteCount = Math.min(POPULATION_STEP_BYTES, bytes.capacity() - populatedBytes);
+        int byteCount = Math.min(POPULATION_STEP_BYTES, getUsableEndOffset() - populatedBytes);
         MemorySegment range = MemorySegment.ofBuffer(bytes.slice(populatedBytes, byteCount));
         isPopulating = true;
         populationQueue.execute(() -> NativeMemory.populatePages(range), () -> {

@@ -112,6 +112,10 @@ final class EntryTable {
         return arena.getLapPosition() * LINE_BYTES;
     }
 
+    void limitSize(long limitBytes, long toleranceBytes) {
+        arena.limitSize(limitBytes, toleranceBytes);
+    }
+
     boolean hasUnusedCapacity() {
         return arena.hasUnusedCapacity();
     }

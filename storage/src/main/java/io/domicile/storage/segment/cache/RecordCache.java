@@ -56,6 +56,14 @@ public final class RecordCache implements AutoCloseable {
         return table.mayHaveEntries(customer);
     }
 
+    /**
+     * Shrinks the cache to {@code limitBytes} over many calls. It aims {@code marginBytes} lower, so that under a slowly falling
+     * limit it evicts nothing early.
+     */
+    public void limitSize(long limitBytes, long marginBytes) {
+        table.limitSize(limitBytes - marginBytes, marginBytes);
+    }
+
     public boolean hasUnusedCapacity() {
         return table.hasUnusedCapacity();
     }

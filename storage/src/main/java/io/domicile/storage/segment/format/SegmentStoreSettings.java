@@ -12,6 +12,7 @@ import io.domicile.storage.segment.SegmentStore;
  * @param stepCustomers customers in one background step, which bounds its work on the shard's thread
  * @param cacheBytes memory for block indexes, Bloom filters and small extents
  * @param recordCacheBytes memory for the record cache, which is outside the heap unless it is small
+ * @param nativeBytes memory for the index and the record cache together; the cache shrinks as the index grows
  */
 public record SegmentStoreSettings(
         int segmentBytes,
@@ -20,11 +21,18 @@ public record SegmentStoreSettings(
         int stepBytes,
         int stepCustomers,
         long cacheBytes,
-        int recordCacheBytes) {
+        int recordCacheBytes,
+        long nativeBytes) {
     public static final SegmentStoreSettings DEFAULT =
             new SegmentStoreSettings(16 << 20, 256 << 10, 1 << 10, 1 << 20, 256, 32 << 20, 32 << 20);
 
     private static final int MIN_SEGMENT_BYTES = 256;
+
+    /** Half of what the references of the index can address, since it may exceed its limit. */
+    private static final long MAX_INDEX_BYTES = 16L << 30;
+
+    /** The index leaves this fraction of {@link #nativeBytes} to the record cache. */
+    private static final int RESERVED_CACHE_DIVISOR = 5;
 
     /** No release has used more, so readers rely on it. */
     static final int MAX_EXTENT_BYTES = 256 << 10;
@@ -37,9 +45,34 @@ public record SegmentStoreSettings(
         checkRange("stepCustomers", stepCustomers, 1, Integer.MAX_VALUE);
         checkRange("cacheBytes", cacheBytes, 0, Long.MAX_VALUE);
         checkRange("recordCacheBytes", recordCacheBytes, 0, Integer.MAX_VALUE);
+        checkRange("nativeBytes", nativeBytes, 0, Long.MAX_VALUE);
         if (segmentBytes % Address.ALIGNMENT_BYTES != 0) {
             throw new IllegalArgumentException("segmentBytes must be a multiple of 8, not " + segmentBytes);
         }
+    }
+
+    /** Creates settings without a common limit for the index and the record cache. */
+    public SegmentStoreSettings(
+            int segmentBytes,
+            int extentBytes,
+            int blockBytes,
+            int stepBytes,
+            int stepCustomers,
+            long cacheBytes,
+            int recordCacheBytes) {
+        this(
+                segmentBytes,
+                extentBytes,
+                blockBytes,
+                stepBytes,
+                stepCustomers,
+                cacheBytes,
+                recordCacheBytes,
+                Long.MAX_VALUE);
+    }
+
+    public long getIndexLimitBytes() {
+        return Math.min(nativeBytes - nativeBytes / RESERVED_CACHE_DIVISOR, MAX_INDEX_BYTES);
     }
 
     /** Returns the size of the largest page that holds several pending changes. */
@@ -59,7 +92,26 @@ public record SegmentStoreSettings(
 
     public SegmentStoreSettings withCacheBytes(long newCacheBytes, int newRecordCacheBytes) {
         return new SegmentStoreSettings(
-                segmentBytes, extentBytes, blockBytes, stepBytes, stepCustomers, newCacheBytes, newRecordCacheBytes);
+                segmentBytes,
+                extentBytes,
+                blockBytes,
+                stepBytes,
+                stepCustomers,
+                newCacheBytes,
+                newRecordCacheBytes,
+                nativeBytes);
+    }
+
+    public SegmentStoreSettings withNativeBytes(long newNativeBytes) {
+        return new SegmentStoreSettings(
+                segmentBytes,
+                extentBytes,
+                blockBytes,
+                stepBytes,
+                stepCustomers,
+                cacheBytes,
+                recordCacheBytes,
+                newNativeBytes);
     }
 
     private static void checkRange(String name, long value, long minimum, long maximum) {

@@ -83,6 +83,11 @@ public final class CustomerIndex implements AutoCloseable {
         return memory.getAllocatedBytes();
     }
 
+    /** Excludes the free pages of {@link #getMemoryBytes}, which are less than 4 MiB. */
+    public long getUsedBytes() {
+        return memory.getUsedBytes();
+    }
+
     public boolean isVisible(long digestHigh, long digestLow) {
         return table.findVisibleEntry(digestHigh, digestLow) != Entries.NONE;
     }

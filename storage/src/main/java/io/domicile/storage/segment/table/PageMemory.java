@@ -73,6 +73,10 @@ public final class PageMemory implements AutoCloseable {
         return (long) slabs.size() * FRAMES_PER_SLAB * pageBytes;
     }
 
+    public long getUsedBytes() {
+        return (long) pagesByFrame.size() * pageBytes;
+    }
+
     /** Leaves padding at the end of a page, so that 8 bytes can be accessed at any used address. */
     int getUsablePageBytes() {
         return pageBytes - Long.BYTES;
