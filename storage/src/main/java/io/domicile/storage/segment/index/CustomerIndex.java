@@ -53,6 +53,10 @@ public final class CustomerIndex implements AutoCloseable {
     private final int maxIdleCount;
     private int loadedCount;
 
+    /** Keeps the compiler from removing the loads of {@link #removePins}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     public CustomerIndex(SegmentStoreSettings settings) {
         memory = new PageMemory(settings.getIndexPageBytes());
         table = new DigestTable(memory, this::updateReference);
@@ -134,6 +138,19 @@ public final class CustomerIndex implements AutoCloseable {
     public void removePin(Customer customer) {
         customer.removePin();
         queueIfIdle(customer);
+    }
+
+    /** Unpins the customers of a step. Its thread has written them and their arrays last, so each access is a cache miss. */
+    public void removePins(List<Customer> customers) {
+        long sum = 0;
+        for (Customer customer : customers) {
+            sum += customer.prefetchFields();
+        }
+        for (Customer customer : customers) {
+            sum += (long) customer.extents.length + customer.deadExtents.length;
+        }
+        prefetchSink = sum;
+        customers.forEach(this::removePin);
     }
 
     /** Makes the customers in {@code range} invisible. Each stays present until a caller of {@link #takeRemoval} removes it. */

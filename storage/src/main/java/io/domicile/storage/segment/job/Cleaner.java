@@ -135,9 +135,7 @@ public final class Cleaner implements Job {
 
     @Override
     public @Nullable Step planStep(int stepBytes) {
-        for (int count = 0; count < storage.settings().stepCustomers() && !customersToUnpin.isEmpty(); count++) {
-            index.removePin(customersToUnpin.removeLast());
-        }
+        unpinNextCustomers();
         Segment damagedSegment = current == null ? damage.findReclaimableSegment() : null;
         if (damagedSegment != null) {
             storage.log().sealSegment(damagedSegment);
@@ -152,6 +150,16 @@ public final class Cleaner implements Job {
             return () -> listCustomers(segment);
         }
         return customersToUnpin.isEmpty() ? null : Step.EMPTY;
+    }
+
+    private void unpinNextCustomers() {
+        int count = customersToUnpin.size();
+        if (count > 0) {
+            List<Customer> batch = customersToUnpin.subList(
+                    Math.max(0, count - storage.settings().stepCustomers()), count);
+            index.removePins(new ArrayList<>(batch));
+            batch.clear();
+        }
     }
 
     private @Nullable Segment selectSegment() {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
@@ -126,6 +127,8 @@ public final class Flusher {
         }
         buffer.clearSorted();
         long releasedBytes = memoryBytes;
+        List<Customer> customers =
+                batch.stream().map(changes -> changes.customer).collect(Collectors.toCollection(ArrayList::new));
         return () -> {
             publications.forEach(Runnable::run);
             for (Changes changes : batch) {
@@ -136,7 +139,7 @@ public final class Flusher {
             }
             mergeCandidates.forEach(merger.getCandidates()::considerCustomer);
             mergeCandidates.clear();
-            batch.forEach(changes -> storage.index().removePin(changes.customer));
+            storage.index().removePins(customers);
             buffer.releaseBytes(releasedBytes);
         };
     }
