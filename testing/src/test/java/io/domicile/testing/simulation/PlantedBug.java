@@ -31,6 +31,14 @@ enum PlantedBug {
             Invariant.ONE_LEADER),
     LEASE_IGNORES_SUSPENSION(
             "core.raft.Lease", "clock.getWallMillis() < leaseUntilWallMillis", "true", Invariant.ONE_LEADER),
+    REPEATED_SUPPORT_NOT_KEPT(
+            "core.raft.Follower", "support.extendSupport(renewals.getHeartbeatMillis());", "", Invariant.ONE_LEADER),
+    CHANGED_CLAIM_SENT_ONCE(
+            "core.lease.ClaimExchange",
+            "sentClaims.writeChanges(baseRound,",
+            "sentClaims.writeChanges(baseRound == 0 ? 0 : heartbeat.getRound() - 1,",
+            Invariant.LIVENESS),
+    PEER_CHANGE_WAKES_NOTHING("core.partition.IdleDetector", "hasChanged ||", "", Invariant.WAKE_UP),
     VOTE_DURING_SUPPORT("core.raft.Election", "leading || support.isActive()", "false", Invariant.ONE_LEADER),
     VOTE_FROM_EMPTY_DISK("core.raft.Election", "if (!recovering) {", "{", Invariant.ONE_HOME, Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
