@@ -13,6 +13,7 @@ import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.Workload;
 import io.domicile.client.DomicileException;
+import io.domicile.client.ShardReport;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -228,13 +229,24 @@ public final class BenchRun implements AutoCloseable {
                 collector.collectStatistics());
     }
 
-    /** Returns null unless the workload limits the memory, and this is the only generator of local nodes that all run. */
+    /** Returns null unless the workload limits the memory, and this is the only generator of local nodes that all answer. */
     private @Nullable MemorySample measureMemory() throws IOException {
+        Map<ScaleFigure, Double> limits = workload.limits().scale();
+        boolean isLimited = limits.containsKey(ScaleFigure.HEAP_BYTES_PER_CUSTOMER)
+                || limits.containsKey(ScaleFigure.INDEX_BYTES_PER_CUSTOMER);
         List<LocalNode> nodes = cluster.listLocalNodes();
-        boolean isMeasurable =
-                share.count() == 1 && !nodes.isEmpty() && nodes.stream().allMatch(node -> node.pid() != null);
-        return isMeasurable && workload.limits().scale().containsKey(ScaleFigure.HEAP_BYTES_PER_CUSTOMER)
-                ? MemorySample.measureMemory(nodes)
+        if (!isLimited || share.count() > 1 || nodes.isEmpty()) {
+            return null;
+        }
+        List<ShardReport> reports = IntStream.range(
+                        0, regions.getJurisdictionNames().size())
+                .mapToObj(jurisdiction -> clients.getShardReports(
+                                regions.findLiveRegion(jurisdiction, 0), cluster.getTopology())
+                        .join())
+                .flatMap(List::stream)
+                .toList();
+        return reports.stream().allMatch(report -> report.status().isPresent())
+                ? MemorySample.measureMemory(nodes, reports)
                 : null;
     }
 

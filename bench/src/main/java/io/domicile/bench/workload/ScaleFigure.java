@@ -10,6 +10,8 @@ public enum ScaleFigure {
     LOOP_STEP_MILLIS,
     /** The growth of the live heap per replica of a customer. */
     HEAP_BYTES_PER_CUSTOMER,
+    /** The same of the indexes, which are outside the heap. */
+    INDEX_BYTES_PER_CUSTOMER,
     /** Probes, lease renewals and attempts that were not served. */
     EXTRA_REQUESTS_PER_OPERATION,
     ADD_NODE_SECONDS,
