@@ -402,7 +402,7 @@ paths:
   /readyz:
     get:
       operationId: get_readiness
-      summary: Check that the node is caught up and leads its home groups
+      summary: Check that the node can serve requests
       x-role: monitor
       responses:
         "200": {$ref: "#/components/responses/Probe"}

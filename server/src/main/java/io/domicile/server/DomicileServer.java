@@ -312,7 +312,6 @@ public final class DomicileServer implements AutoCloseable {
     private synchronized void startServices() throws IOException {
         EventLoop serviceLoop = httpLoops.next();
         monitor = new NodeMonitor(
-                setup.location.regionIndex(),
                 shards.stream()
                         .<Supplier<CompletableFuture<ShardStatus>>>map(shard -> shard::requestStatus)
                         .toList(),

@@ -82,7 +82,7 @@ final class RunningCluster {
         secretFiles.put(node, file);
     }
 
-    /** Formats and starts the initial nodes, and waits until they are ready. */
+    /** Formats and starts the initial nodes, and waits until they are ready, caught up and lead their home groups. */
     void startJurisdictions(String... names) throws IOException, InterruptedException {
         List<String> nodes = Stream.of(names)
                 .flatMap(name -> Stream.of(name + "-1-0", name + "-2-0", name + "-3-0"))
@@ -98,6 +98,9 @@ final class RunningCluster {
         }
         for (String node : nodes) {
             pollUntil(node.substring(0, 2) + "-app@" + node, "/readyz", response -> response.statusCode() == 200);
+        }
+        for (String name : names) {
+            pollUntil(name + "-admin", "/v1/status", response -> response.body().contains("\"problems\":[]"));
         }
         temporaryNodes.forEach(this::stopNode);
     }

@@ -18,7 +18,10 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +29,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code node} commands. Each change can be repeated safely. */
-@Command(name = "node", description = "List, add, drain and remove nodes.")
+@Command(name = "node", description = "List, add, drain and remove nodes, and check whether they can restart.")
 public final class NodeCommand {
     private final Console console;
 
@@ -99,6 +102,23 @@ public final class NodeCommand {
         boolean cancel;
     }
 
+    static final class RestartOptions {
+        @Parameters(
+                paramLabel = "NODE",
+                arity = "1..*",
+                description = "The nodes that stop together: of one region per jurisdiction.")
+        List<String> names;
+
+        @Option(names = "--wait", description = "Repeat the check until it passes.")
+        boolean waitsForSuccess;
+
+        @Option(names = "--timeout", paramLabel = "SECONDS", description = "With --wait: fail after this time.")
+        @Nullable
+        Integer timeoutSeconds;
+    }
+
+    private record RestartResult(List<String> nodes) {}
+
     public NodeCommand(Console console) {
         this.console = console;
     }
@@ -122,9 +142,7 @@ public final class NodeCommand {
     @Command(name = "drain", description = "Move a node's replicas to other nodes of its region, and erase them on it.")
     void drainNode(@Mixin DrainOptions options, @Mixin ConnectionOptions connection) {
         requireArgument(!options.cancel || !options.waitsForEnd, "--cancel cannot be combined with --wait");
-        requireArgument(
-                options.timeoutSeconds == null || (options.waitsForEnd && options.timeoutSeconds > 0),
-                "--timeout must be positive, and needs --wait");
+        checkTimeoutOption(options.timeoutSeconds, options.waitsForEnd);
         try (Router router = connection.connect(Role.ADMIN)) {
             AdminClient admin = router.getAdminClientOfNode(options.name);
             Result result = Result.create(
@@ -153,6 +171,67 @@ public final class NodeCommand {
         }
     }
 
+    @Command(
+            name = "check-restart",
+            description = "Fail unless both other regions are caught up in every partition of the nodes.")
+    void checkRestart(@Mixin RestartOptions options, @Mixin ConnectionOptions connection) {
+        checkTimeoutOption(options.timeoutSeconds, options.waitsForSuccess);
+        String names = String.join(", ", options.names);
+        ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
+        long startNanos = System.nanoTime();
+        try (Router router = connection.connect(Role.ADMIN)) {
+            while (true) {
+                List<String> problems = fetchRestartProblems(router, options.names);
+                if (problems.isEmpty()) {
+                    break;
+                }
+                String message = names + " must not restart now: " + String.join("; ", problems);
+                if (!options.waitsForSuccess || hasTimedOut(startNanos, options.timeoutSeconds)) {
+                    throw new CommandException(CommandException.CHECK_FAILED, message);
+                }
+                throttle.reportProgress(() -> message);
+                Polling.sleep(Duration.ofMillis(500));
+            }
+        }
+        console.printResult(new RestartResult(options.names), () -> names + " can restart");
+    }
+
+    private static List<String> fetchRestartProblems(Router router, List<String> names) {
+        Map<String, List<Topology.Node>> nodesByJurisdiction = new TreeMap<>();
+        for (String name : names) {
+            Topology.Node node = router.findNode(name);
+            Topology.Location location = router.getTopology().locateNode(node.id());
+            List<Topology.Node> nodes =
+                    nodesByJurisdiction.computeIfAbsent(location.jurisdiction().name(), _ -> new ArrayList<>());
+            nodes.add(node);
+            requireArgument(
+                    router.getTopology().locateNode(nodes.getFirst().id()).regionIndex() == location.regionIndex(),
+                    "nodes %s and %s are in different regions; restart one region of a jurisdiction at a time"
+                            .formatted(nodes.getFirst().name(), name));
+        }
+        List<String> problems = new ArrayList<>();
+        nodesByJurisdiction.forEach((jurisdiction, nodes) -> {
+            JurisdictionReports survey = JurisdictionReports.fetch(router, jurisdiction);
+            problems.addAll(
+                    survey.connectionError() == null
+                            ? new RestartCheck(router.getTopology(), survey.reports()).listProblems(nodes)
+                            : List.of("jurisdiction " + jurisdiction + " accepted no connection: "
+                                    + survey.connectionError()));
+        });
+        return problems;
+    }
+
+    private static void checkTimeoutOption(@Nullable Integer timeoutSeconds, boolean hasWaitOption) {
+        requireArgument(
+                timeoutSeconds == null || (hasWaitOption && timeoutSeconds > 0),
+                "--timeout must be positive, and needs --wait");
+    }
+
+    private static boolean hasTimedOut(long startNanos, @Nullable Integer timeoutSeconds) {
+        return timeoutSeconds != null
+                && Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= timeoutSeconds;
+    }
+
     private Result waitForDrain(AdminClient admin, DrainOptions options, Result firstResult) {
         ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
         long startNanos = System.nanoTime();
@@ -165,8 +244,7 @@ public final class NodeCommand {
             if (result.waitingFor().isEmpty()) {
                 return result;
             }
-            if (options.timeoutSeconds != null
-                    && Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= options.timeoutSeconds) {
+            if (hasTimedOut(startNanos, options.timeoutSeconds)) {
                 throw new CommandException("timeout", result.formatText());
             }
             throttle.reportProgress(result::formatText);

@@ -14,6 +14,7 @@ import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -256,6 +257,57 @@ class ShardReportsTest {
                 .hasSize(1);
         assertThat(DiskState.listDisksToRetire(TOPOLOGY, List.of(listingLeader, full)))
                 .hasSize(1);
+    }
+
+    @Test
+    void allowsARestartOnlyOfTheNodeThatHasAProblem() {
+        Map<String, Consumer<ShardStatus.Builder>> faultsByProblem = Map.of(
+                "n1 is catching up (partition 0)",
+                        status -> status.getGroupsBuilder(0).setCaughtUp(false),
+                "n1 is catching up (partition 1)",
+                        status -> status.getGroupsBuilder(3).setTerm(2),
+                "n1 is recovering (partition 0)",
+                        status -> status.getGroupsBuilder(2).setRecovering(true),
+                "n1 has a full disk (partitions 0, 1)", status -> status.setDiskFull(true));
+
+        faultsByProblem.forEach((expectedProblem, fault) -> {
+            ShardStatus.Builder status = createStatus(0, 1, 2);
+            fault.accept(status);
+            ShardReport[] reports = {
+                createVoterReport(0, createStatus(0, 1, 2)),
+                createVoterReport(1, status),
+                createVoterReport(2, createStatus(0, 1, 2))
+            };
+
+            assertThat(listRestartProblems("n0", reports)).containsExactly(expectedProblem);
+            assertThat(listRestartProblems("n1", reports)).isEmpty();
+        });
+    }
+
+    @Test
+    void refusesARestartWhileAnotherRegionIsDown() {
+        ShardReport[] reports = {
+            createVoterReport(0, createStatus(0, 2, 2)), createVoterReport(2, createStatus(0, 2, 2))
+        };
+
+        assertThat(listRestartProblems("n0", reports))
+                .containsExactly(
+                        "another region does not lead its home groups (partitions 0, 1)",
+                        "n1 did not answer (partitions 0, 1)");
+        assertThat(listRestartProblems("n1", reports)).isEmpty();
+        assertThat(listRestartProblems("n1")).containsExactly("no leader answered (partitions 0, 1)");
+    }
+
+    private static List<String> listRestartProblems(String nodeName, ShardReport... reports) {
+        return new RestartCheck(TOPOLOGY, List.of(reports))
+                .listProblems(List.of(TOPOLOGY.findNode(nodeName).orElseThrow()));
+    }
+
+    private static ShardReport createVoterReport(int regionIndex, ShardStatus.Builder status) {
+        status.getGroupsBuilderList().stream()
+                .filter(group -> group.getLeaderRegion() == regionIndex)
+                .forEach(group -> group.addAllQuorumNodeIds(List.of(0, 1, 2)));
+        return createReport(regionIndex, status);
     }
 
     private static JurisdictionHealth fetchHealth(JurisdictionHealth... surveys) {

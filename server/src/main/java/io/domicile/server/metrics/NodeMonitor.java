@@ -15,7 +15,6 @@ public final class NodeMonitor {
     private static final long STATUS_TIMEOUT_MILLIS = 1_000;
 
     private final List<Supplier<CompletableFuture<ShardStatus>>> shards;
-    private final int regionIndex;
     private final Function<List<ShardStatus>, Optional<String>> startupCheck;
     private final Executor executor;
     private volatile boolean stopping;
@@ -23,18 +22,15 @@ public final class NodeMonitor {
     /**
      * Creates a monitor.
      *
-     * @param regionIndex the index of the node's region in its jurisdiction
      * @param shards each requests the status of one shard from its thread
      * @param startupCheck returns which step of its start a node with these statuses has not finished, or empty
      * @param executor completes the returned futures, so that callbacks never run on a shard's thread
      */
     public NodeMonitor(
-            int regionIndex,
             List<Supplier<CompletableFuture<ShardStatus>>> shards,
             Function<List<ShardStatus>, Optional<String>> startupCheck,
             Executor executor) {
         this.startupCheck = startupCheck;
-        this.regionIndex = regionIndex;
         this.shards = List.copyOf(shards);
         this.executor = executor;
     }
@@ -60,7 +56,10 @@ public final class NodeMonitor {
         return collectStatuses().thenApply(NodeMonitor::findStalledShard);
     }
 
-    /** Returns why the node should get no traffic and no other node should restart, or empty. */
+    /**
+     * Returns why the node should get no traffic, or empty. Lag and the location of leaders are no reason: the node
+     * forwards each request to its leader, and they affect all nodes at once.
+     */
     public CompletableFuture<Optional<String>> checkReadiness() {
         return collectStatuses()
                 .thenApply(statuses -> stopping
@@ -85,19 +84,17 @@ public final class NodeMonitor {
                 .flatMap(Optional::stream)
                 .flatMap(status -> status.getGroupsList().stream())
                 .toList();
-        long unreadyCount = groups.stream()
-                .filter(group -> group.getRecovering() || !group.hasLeaderRegion() || !group.getCaughtUp())
-                .count();
-        if (unreadyCount > 0) {
-            return Optional.of(
-                    unreadyCount + " of " + groups.size() + " groups are recovering, behind or without a leader");
+        long recoveringCount =
+                groups.stream().filter(GroupStatus::getRecovering).count();
+        if (recoveringCount > 0) {
+            return Optional.of(recoveringCount + " of " + groups.size() + " groups are recovering");
         }
-        // Otherwise the next node to stop would hand over its own groups and these at once, to code that is still cold.
-        long awayCount = groups.stream()
-                .filter(group -> group.getHome() == regionIndex && group.getLeaderRegion() != regionIndex)
+        long unservedCount = groups.stream()
+                .filter(group -> !group.hasLeaderRegion() || group.getReconciling())
                 .count();
-        return awayCount == 0
+        // The loss of another region leaves a third of the groups without a leader. An isolated node knows none.
+        return unservedCount == 0 || 2 * unservedCount < groups.size()
                 ? Optional.empty()
-                : Optional.of(awayCount + " groups whose home is this region are still led from another");
+                : Optional.of(unservedCount + " of " + groups.size() + " groups have no serving leader");
     }
 }

@@ -28,19 +28,25 @@ class MonitoringTest {
     }
 
     @Test
-    void isNotReadyUntilItsHomeGroupsHaveReturned() {
-        ShardStatus status = READY.toBuilder()
-                .addGroups(
-                        GroupStatus.newBuilder().setHome(0).setLeaderRegion(1).setCaughtUp(true))
-                .addGroups(
-                        GroupStatus.newBuilder().setHome(2).setLeaderRegion(1).setCaughtUp(true))
-                .build();
+    void isReadyWhileItsGroupsLagAndAreLedFromAnotherRegion() {
+        assertThat(checkReadiness(READY.toBuilder()
+                        .addGroups(GroupStatus.newBuilder().setHome(0).setLeaderRegion(1))))
+                .isEmpty();
+    }
 
-        assertThat(createMonitor(CompletableFuture.completedFuture(status))
-                        .checkReadiness()
-                        .join()
-                        .orElseThrow())
-                .startsWith("1 groups whose home");
+    @Test
+    void isReadyDuringTheElectionsAfterARegionLoss() {
+        assertThat(checkReadiness(LEADERLESS.toBuilder().addGroups(READY.getGroups(0))))
+                .isEmpty();
+    }
+
+    @Test
+    void isNotReadyWhileOneReplicaRecovers() {
+        ShardStatus.Builder status = READY.toBuilder()
+                .addGroups(READY.getGroups(0))
+                .addGroups(READY.getGroups(0).toBuilder().setRecovering(true));
+
+        assertThat(checkReadiness(status)).contains("1 of 3 groups are recovering");
     }
 
     @Test
@@ -83,7 +89,13 @@ class MonitoringTest {
                 .doesNotContain("SECRET");
     }
 
+    private static Optional<String> checkReadiness(ShardStatus.Builder status) {
+        return createMonitor(CompletableFuture.completedFuture(status.build()))
+                .checkReadiness()
+                .join();
+    }
+
     private static NodeMonitor createMonitor(CompletableFuture<ShardStatus> status) {
-        return new NodeMonitor(0, List.of(() -> status), _ -> Optional.empty(), Runnable::run);
+        return new NodeMonitor(List.of(() -> status), _ -> Optional.empty(), Runnable::run);
     }
 }

@@ -57,6 +57,22 @@ class CommandOutcomeIT {
     }
 
     @Test
+    void restartCheckWaitsThroughOutage() {
+        assertThat(CLUSTER.runCommand("node", "check-restart", "us-1-0", "us-3-0")
+                        .stderr())
+                .contains("different regions");
+        killQuorum("us");
+        assertThat(CLUSTER.runCommand("node", "check-restart", "us-3-0").stderr())
+                .contains("check_failed", "must not restart");
+        var command = startCommand("node", "check-restart", "us-3-0", "eu-1-0", "--wait");
+        waitForProgress(command, "must not restart");
+
+        CLUSTER.startAllNodes();
+
+        command.join().requireSuccess();
+    }
+
+    @Test
     void drainWaitsThroughOutage() {
         // The drain of a region's only node ends only when it is cancelled.
         var command = startCommand("node", "drain", "us-3-0", "--wait");
