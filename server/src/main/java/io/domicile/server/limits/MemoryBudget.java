@@ -20,10 +20,22 @@ public final class MemoryBudget {
     /** Accounts up to this size also have a reserve of half the budget, which larger ones cannot take. */
     static final int SMALL_ACCOUNT_BYTES = 256 << 10;
 
-    /** An account has stalled if it has transferred fewer than {@link #PROGRESS_BYTES} within this time. */
-    static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /**
+     * A new transfer has stalled after this time without progress. It is below the time that a request waits for memory,
+     * so a request outlasts the connections that never read.
+     */
+    static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
-    static final int PROGRESS_BYTES = 256 << 10;
+    /**
+     * Socket buffers turn steady reading into bursts, which become rarer as the buffers grow. The stall timeout therefore
+     * grows by this multiple of the time for which a transfer has made progress. Filling the buffers takes almost none.
+     */
+    private static final int STALL_GROWTH_FACTOR = 4;
+
+    private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Fewer bytes do not count as progress. */
+    static final int PROGRESS_BYTES = 64 << 10;
 
     private final long maxBytes;
     private final LongSupplier nanoClock;
@@ -72,6 +84,7 @@ public final class MemoryBudget {
         List<Account> stalled = evictableAccounts.stream()
                 .takeWhile(each -> nowNanos - each.progressNanos >= STALL_NANOS)
                 .filter(each -> !each.equals(account) && (!onlyOfSameUser || each.user.equals(account.user)))
+                .filter(each -> nowNanos - each.progressNanos >= each.getStallTimeoutNanos())
                 .limit(1)
                 .toList();
         if (stalled.isEmpty()) {
@@ -89,6 +102,7 @@ public final class MemoryBudget {
         private final String user;
         private final Runnable evictor;
         private volatile long chargedBytes;
+        private long startNanos;
         private long progressNanos;
         private long bytesSinceProgress;
         private boolean isEvictable = true;
@@ -173,7 +187,7 @@ public final class MemoryBudget {
             this.isEvictable = isEvictable;
             if (chargedBytes > 0) {
                 synchronized (MemoryBudget.this) {
-                    markProgress();
+                    markStart();
                 }
             }
         }
@@ -194,8 +208,17 @@ public final class MemoryBudget {
             bytesByUser.remove(user, 0L);
             chargedBytes = charge;
             if (wasEmpty || charge == 0) {
-                markProgress();
+                markStart();
             }
+        }
+
+        private long getStallTimeoutNanos() {
+            return Math.min(MAX_STALL_NANOS, STALL_NANOS + STALL_GROWTH_FACTOR * (progressNanos - startNanos));
+        }
+
+        private void markStart() {
+            markProgress();
+            startNanos = progressNanos;
         }
 
         private void markProgress() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -49,6 +50,22 @@ class MemoryBudgetTest {
         assertThat(evictedNames).containsExactly("a/slow", "a/second");
         assertThat(slow.tryResize(MemoryBudget.UNIT_BYTES)).isFalse();
         assertThat(budget.getUsedBytes()).isEqualTo(7 * MIB);
+    }
+
+    @Test
+    void keepsASlowTransferWhoseProgressArrivesInBurstsUntilItStops() {
+        MemoryBudget.Account download = openAccount("a", "download");
+        download.tryResize(6 * MIB);
+
+        for (long pauseMillis : new long[] {1_200, 3_000, 8_000, 8_000}) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+            assertThat(openAccount("a", "new").tryResize(MIB)).isFalse();
+            download.recordTransfer(64 << 10);
+        }
+        nowNanos += TimeUnit.SECONDS.toNanos(10);
+
+        assertThat(openAccount("a", "new").tryResize(MIB)).isTrue();
+        assertThat(evictedNames).containsExactly("a/download");
     }
 
     @Test
