@@ -177,7 +177,7 @@ class CommandValidationTest extends ClusterFixture {
         }
         assertThat(
                         sendHttpText(
-                                "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\nConnection: close\r\nContent-Length: 3\r\n\r\n \n "))
+                                "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\nHost: node\r\nConnection: close\r\nContent-Length: 3\r\n\r\n \n "))
                 .startsWith("HTTP/1.1 200");
     }
 

@@ -66,7 +66,8 @@ final class RequestHead {
         if (request.uri().indexOf('#') >= 0) {
             throw reportInvalid("'#' in a path or query must be encoded as %23");
         }
-        QueryStringDecoder target = new QueryStringDecoder(request.uri(), ISO_8859_1, true, MAX_QUERY_PARAMETERS, true);
+        QueryStringDecoder target = new QueryStringDecoder(
+                RequestHeaders.resolveTarget(request), ISO_8859_1, true, MAX_QUERY_PARAMETERS, true);
         String rawPath = target.rawPath();
         for (Endpoint endpoint : Endpoint.ALL) {
             PathTemplate.Match path = endpoint.acceptsMethod(request.method()) ? endpoint.matchPath(rawPath) : null;

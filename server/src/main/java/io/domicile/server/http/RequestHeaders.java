@@ -5,11 +5,14 @@ import static io.domicile.server.http.RequestHead.reportInvalid;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +21,18 @@ final class RequestHeaders {
     private static final Pattern MULTIPART_TYPE =
             Pattern.compile("multipart/(form-data|byteranges)", Pattern.CASE_INSENSITIVE);
 
+    /** {@code uri-host [ ":" port ]} of RFC 9110, section 7.2. */
+    private static final Pattern HOST = Pattern.compile("(?:\\[[\\w.:%~-]++]|[\\w.~%!$&'()*+,;=-]*+)(?::[0-9]*+)?");
+
+    private static final Pattern ABSOLUTE_TARGET = Pattern.compile("https?://([^/?]++)", Pattern.CASE_INSENSITIVE);
+    private static final String VERSION_ADVICE = "use If-Match or If-None-Match with a version";
+
     /** The keys are in lower case. */
     private static final Map<AsciiString, String> REFUSALS_BY_NAME = new HashMap<>();
 
     static {
-        addRefusals("a value is read and written whole", "Range", "Content-Range", "If-Range");
-        addRefusals("use If-Match or If-None-Match with a version", "If", "If-Modified-Since", "If-Unmodified-Since");
+        addRefusals("a value is read and written whole", "Range", "Content-Range");
+        addRefusals(VERSION_ADVICE, "If");
         addRefusals("use the method itself", "X-HTTP-Method", "X-HTTP-Method-Override", "X-Method-Override");
         addRefusals(
                 "the node verifies no checksum besides that of TLS",
@@ -37,6 +46,47 @@ final class RequestHeaders {
     }
 
     private RequestHeaders() {}
+
+    /**
+     * Checks {@code Host}, and returns the path and query of {@code request}. The authority of a target in absolute form
+     * replaces that header (RFC 9112, section 3.2).
+     */
+    static String resolveTarget(HttpRequest request) {
+        String host = getHeader(request.headers(), "Host");
+        if (host != null) {
+            checkAuthority("header Host", host);
+        } else if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            throw reportInvalid("header Host is missing; HTTP/1.1 requires it");
+        }
+        if (request.uri().startsWith("/")) {
+            return request.uri();
+        }
+        Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+        if (!target.lookingAt()) {
+            return request.uri();
+        }
+        checkAuthority("the authority of the request target", target.group(1));
+        request.headers().set("Host", target.group(1));
+        return request.uri().substring(target.end());
+    }
+
+    private static void checkAuthority(String description, String authority) {
+        if (!HOST.matcher(authority).matches()) {
+            throw reportInvalid(description + " must be a host name or address with an optional port");
+        }
+    }
+
+    /**
+     * Records have no modification date, so RFC 9110 has these conditions ignored. A write without a condition on the
+     * version is refused instead, because it would be unconditional against the caller's intent.
+     */
+    static void refuseDateConditions(HttpHeaders headers) {
+        for (String name : List.of("If-Modified-Since", "If-Unmodified-Since", "If-Range")) {
+            if (headers.contains(name)) {
+                throw reportInvalid("header " + name + " is not supported; " + VERSION_ADVICE);
+            }
+        }
+    }
 
     /** Throws {@code invalid_argument} for the first header that the API cannot honor. */
     static void checkSupport(HttpHeaders headers) {

@@ -6,7 +6,9 @@ import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.metrics.Logging;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -16,6 +18,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,26 +37,42 @@ final class Responses {
     private static final AsciiString CONTENT_LENGTH = AsciiString.cached("Content-Length");
     private static final AsciiString CACHE_CONTROL = AsciiString.cached("Cache-Control");
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("X-Content-Type-Options");
+    private static final AsciiString DATE = AsciiString.cached("Date");
+
+    private record FormattedDate(long epochSecond, AsciiString text) {}
+
+    private static volatile FormattedDate cachedDate = new FormattedDate(-1, AsciiString.EMPTY_STRING);
 
     private Responses() {}
 
     static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, ByteBuffer body) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                status,
-                Unpooled.wrappedBuffer(body),
-                HEADERS_FACTORY.newHeaders(),
-                EmptyHttpHeaders.INSTANCE);
+        FullHttpResponse response = createWithCommonHeaders(status, Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(CONTENT_TYPE, contentType)
                 .setInt(CONTENT_LENGTH, response.content().readableBytes())
-                .set(CACHE_CONTROL, "no-store")
                 .set(CONTENT_TYPE_OPTIONS, "nosniff");
         return response;
     }
 
     static FullHttpResponse createEmptyResponse(HttpResponseStatus status) {
-        return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.EMPTY_BUFFER);
+        return createWithCommonHeaders(status, Unpooled.EMPTY_BUFFER);
+    }
+
+    private static FullHttpResponse createWithCommonHeaders(HttpResponseStatus status, ByteBuf body) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status, body, HEADERS_FACTORY.newHeaders(), EmptyHttpHeaders.INSTANCE);
+        response.headers().set(DATE, getCurrentDate()).set(CACHE_CONTROL, "no-store");
+        return response;
+    }
+
+    private static AsciiString getCurrentDate() {
+        Instant now = Instant.now();
+        FormattedDate date = cachedDate;
+        if (date.epochSecond() != now.getEpochSecond()) {
+            date = new FormattedDate(now.getEpochSecond(), new AsciiString(DateFormatter.format(Date.from(now))));
+            cachedDate = date;
+        }
+        return date.text();
     }
 
     static FullHttpResponse createJsonResponse(HttpResponseStatus status, Object body) {

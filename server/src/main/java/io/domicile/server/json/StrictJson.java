@@ -25,11 +25,16 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +50,8 @@ public final class StrictJson {
 
     /** The history returns a stored request inside further levels, which must stay within the default limit. */
     private static final int MAX_ADMIN_DEPTH = 32;
+
+    private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
 
     private static final ObjectMapper ADMIN_MAPPER = createMapper(MAX_ADMIN_TOKEN_COUNT, MAX_ADMIN_DEPTH);
     private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT, StreamReadConstraints.DEFAULT_MAX_DEPTH);
@@ -78,16 +85,24 @@ public final class StrictJson {
     }
 
     private static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type) {
+        ByteString text = UnsafeByteOperations.unsafeWrap(json);
         // Jackson would decode an overlong sequence or an encoded surrogate, and so change a key or a value.
-        if (!UnsafeByteOperations.unsafeWrap(json).isValidUtf8()) {
+        if (!text.isValidUtf8()) {
             throw new InvalidJsonException("the document is not valid UTF-8", false);
         }
+        int offset = text.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.size() : 0;
+        // Given bytes, Jackson would detect an encoding of its own.
+        Reader reader = new InputStreamReader(text.substring(offset).newInput(), StandardCharsets.UTF_8);
         T value;
         String nullPath;
-        try (NullDetectingParser parser = new NullDetectingParser(mapper.createParser(json))) {
+        try (NullDetectingParser parser = new NullDetectingParser(mapper.createParser(reader))) {
             value = mapper.readValue(parser, type);
             nullPath = parser.getFirstNullPath();
         } catch (IOException e) {
+            if (IntStream.range(0, json.length).anyMatch(index -> json[index] == 0)) {
+                throw new InvalidJsonException(
+                        "the document has a NUL byte; it must be UTF-8, not UTF-16 or UTF-32", false);
+            }
             // The cause is dropped, because Jackson's messages quote the input.
             throw new InvalidJsonException(
                     JsonErrors.describeError(e),

@@ -33,8 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
-    private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\n";
-    private static final String GET = "GET /v1/customers/eu:1/records/k HTTP/1.1\r\n\r\n";
+    private static final String PUT = "PUT /v1/customers/eu:1/records/k HTTP/1.1\r\nHost: node\r\n";
+    private static final String GET = "GET /v1/customers/eu:1/records/k HTTP/1.1\r\nHost: node\r\n\r\n";
     private static final int BUDGET_BYTES = 14 << 20;
 
     private record Call(Endpoint endpoint, String body, CompletableFuture<FullHttpResponse> result) {}
@@ -75,13 +75,57 @@ class HttpConnectionTest {
 
     @Test
     void executesPipelinedRequestsOneAtATime() {
-        sendText(PUT + "Content-Length: 2\r\n\r\nv1" + "GET /nothing HTTP/1.1\r\n\r\n" + GET);
+        sendText(PUT + "Content-Length: 2\r\n\r\nv1" + "GET /nothing HTTP/1.1\r\nHost: node\r\n\r\n" + GET);
         assertThat(calls).extracting(Call::body).containsExactly("v1");
 
         assertThat(completeLastCall()).containsSubsequence("HTTP/1.1 204", "HTTP/1.1 404", "path_not_found");
         assertThat(calls).extracting(Call::endpoint).containsExactly(Endpoint.PUT_RECORD, Endpoint.GET_RECORD);
         assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @Test
+    void sendsDateAndCacheControlWithEveryStatus() {
+        sendText(GET);
+        calls.getLast().result().complete(Responses.createEmptyResponse(HttpResponseStatus.NOT_MODIFIED));
+        String notModified = readOutput();
+        sendText(GET);
+
+        assertThat(List.of(notModified, completeLastCall(new byte[1]), sendText("not HTTP\r\n\r\n")))
+                .allSatisfy(response -> assertThat(response)
+                        .contains("\r\nCache-Control: no-store\r\n")
+                        .containsPattern("\r\nDate: \\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT\r\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "Host: a b\r\n",
+                "Host: user@node\r\n",
+                "Host: node/x\r\n",
+                "Host: node:x\r\n",
+                "Host: a\r\nHost: a\r\n"
+            })
+    void refusesAMissingOrInvalidHost(String hostLines) {
+        for (String target : List.of("/nothing", "/healthz", "https://node/healthz")) {
+            assertThat(sendText("GET " + target + " HTTP/1.1\r\n" + hostLines + "\r\n"))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("Host");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/healthz HTTP/1.0",
+                "/healthz HTTP/1.1\r\nHost: [::1]:7101",
+                "HTTPS://node:7101/healthz HTTP/1.1\r\nHost: proxy\r\nOrigin: https://node:7101"
+            })
+    void acceptsEachFormOfAuthority(String head) {
+        assertThat(sendText("GET " + head + "\r\n\r\n")).isEmpty();
+
+        assertThat(calls).extracting(Call::endpoint).containsExactly(Endpoint.GET_HEALTH);
     }
 
     @Test
@@ -105,7 +149,8 @@ class HttpConnectionTest {
 
     @Test
     void answersALongPipelineOfRefusals() {
-        assertThat(sendText("GET /nothing HTTP/1.1\r\n\r\n".repeat(1000)).split("HTTP/1.1 404"))
+        assertThat(sendText("GET /nothing HTTP/1.1\r\nHost: node\r\n\r\n".repeat(1000))
+                        .split("HTTP/1.1 404"))
                 .hasSize(1001);
     }
 
@@ -143,15 +188,16 @@ class HttpConnectionTest {
 
     @Test
     void shedsBodiesBeyondTheSharedBudget() {
-        assertThat(sendText("POST /v1/customers/eu:1/transactions HTTP/1.1\r\nContent-Length: 6000000\r\n\r\n"
-                        + " ".repeat(6_000_000)))
+        assertThat(sendText(
+                        "POST /v1/customers/eu:1/transactions HTTP/1.1\r\nHost: node\r\nContent-Length: 6000000\r\n\r\n"
+                                + " ".repeat(6_000_000)))
                 .startsWith("HTTP/1.1 429");
     }
 
     @ParameterizedTest
     @CsvSource({"GET,/records/k,429", "POST,/transactions,504"})
     void replacesAResponseBeyondTheBudget(String method, String suffix, int expectedStatus) {
-        sendText(method + " /v1/customers/eu:1" + suffix + " HTTP/1.1\r\n\r\n");
+        sendText(method + " /v1/customers/eu:1" + suffix + " HTTP/1.1\r\nHost: node\r\n\r\n");
 
         assertThat(completeLastCall(new byte[BUDGET_BYTES])).startsWith("HTTP/1.1 " + expectedStatus);
         assertThat(channel.isOpen()).isTrue();
@@ -186,7 +232,7 @@ class HttpConnectionTest {
     void writesALargeResponseWholeBeforeTheNextOne() {
         byte[] value = new byte[Limits.MAX_VALUE_BYTES - 1];
         new Random(1).nextBytes(value);
-        sendText(GET + "GET /nothing HTTP/1.1\r\n\r\n");
+        sendText(GET + "GET /nothing HTTP/1.1\r\nHost: node\r\n\r\n");
 
         String output = completeLastCall(value);
 
@@ -251,7 +297,7 @@ class HttpConnectionTest {
 
     @Test
     void closesAfterTheResponseIfAsked() {
-        sendText("GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n" + GET);
+        sendText("GET /healthz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n" + GET);
 
         assertThat(completeLastCall()).contains("Connection: close");
         assertThat(channel.isOpen()).isFalse();
@@ -261,7 +307,8 @@ class HttpConnectionTest {
     @ParameterizedTest
     @CsvSource({"DELETE,''", "POST,/moves", "GET,/moves/m", "POST,/moves/m/abort"})
     void deniesAdminEndpointsToAnApp(String method, String suffix) {
-        assertThat(sendText(method + " /v1/customers/eu:1" + suffix + " HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"))
+        assertThat(sendText(method + " /v1/customers/eu:1" + suffix
+                        + " HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{}"))
                 .startsWith("HTTP/1.1 403")
                 .doesNotContain("Connection: close");
         assertThat(calls).isEmpty();
@@ -269,7 +316,7 @@ class HttpConnectionTest {
 
     @Test
     void listsTheAllowedMethods() {
-        assertThat(sendText("POST /v1/customers/eu:1 HTTP/1.1\r\n\r\n"))
+        assertThat(sendText("POST /v1/customers/eu:1 HTTP/1.1\r\nHost: node\r\n\r\n"))
                 .startsWith("HTTP/1.1 405")
                 .contains("Allow: PUT, GET, HEAD, DELETE");
     }
@@ -293,8 +340,8 @@ class HttpConnectionTest {
 
     @Test
     void omitsOnlyTheBodyOfTheResponseToHead() {
-        sendText(PUT + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx" + "HEAD /nothing HTTP/1.1\r\n\r\n"
-                + "GET /nothing HTTP/1.1\r\n\r\n");
+        sendText(PUT + "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
+                + "HEAD /nothing HTTP/1.1\r\nHost: node\r\n\r\n" + "GET /nothing HTTP/1.1\r\nHost: node\r\n\r\n");
 
         assertThat(completeLastCall().split("HTTP/1.1 404"))
                 .satisfiesExactly(

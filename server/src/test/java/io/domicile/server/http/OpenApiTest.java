@@ -21,6 +21,7 @@ import io.domicile.server.json.TransactionResultJson;
 import io.domicile.server.pki.MoveJson;
 import io.domicile.server.pki.ReceiptJson;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -58,7 +59,8 @@ class OpenApiTest {
                     Endpoint endpoint = RequestHead.parse(new DefaultHttpRequest(
                                     HttpVersion.HTTP_1_1,
                                     HttpMethod.valueOf(method.toUpperCase(Locale.ROOT)),
-                                    path.replaceAll("\\{\\w+}", "eu:1")))
+                                    path.replaceAll("\\{\\w+}", "eu:1"),
+                                    new DefaultHttpHeaders().set("Host", "node")))
                             .getEndpoint();
                     described.add(endpoint);
                     assertThat(operation.get("operationId").asText()).isEqualTo(endpoint.getLabel());

@@ -74,6 +74,44 @@ class RequestHeadTest {
                 .isEqualTo(Condition.IF_ABSENT);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "7"           | true  | true
+            7             | true  | true
+            W/"7"         | false | true
+            "07"          | false | false
+            "a,7,b"       | false | false
+            ""            | false | false
+            , "x" ,, "7", | true  | true
+            """)
+    void comparesEntityTagsAsOpaqueStrings(String tags, boolean matchesStrongly, boolean matchesWeakly) {
+        Preconditions ifMatch = parseHead("GET", "/records/k", "If-Match", tags).getPreconditions();
+        Preconditions ifNoneMatch =
+                parseHead("GET", "/records/k", "If-None-Match", tags).getPreconditions();
+
+        assertThat(ifNoneMatch.checkNotModified(7)).isEqualTo(matchesWeakly);
+        if (matchesStrongly) {
+            assertThat(ifMatch.checkNotModified(7)).isFalse();
+        } else {
+            assertThatThrownBy(() -> ifMatch.checkNotModified(7)).hasMessageContaining("condition_failed");
+        }
+    }
+
+    @Test
+    void joinsTheLinesOfAnEntityTagList() {
+        RequestHead head = parseHead("GET", "/records/k", "If-None-Match", "\"6\"", "If-None-Match", "\"7\"");
+
+        assertThat(head.getPreconditions().checkNotModified(7)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET,If-Modified-Since", "GET,If-Unmodified-Since", "GET,If-Range", "PUT,If-Unmodified-Since"})
+    void ignoresADateBesideAVersion(String method, String name) {
+        RequestHead head = parseHead(method, "/records/k", "If-Match", "\"7\"", name, "Wed, 06 Jan 2027 12:00:00 GMT");
+
+        assertThat(head.getCondition()).isEqualTo(Condition.ifVersion(7));
+    }
+
     @Test
     void continuesAScanOnlyWithItsOwnCursor() {
         ScanQuery expected = new ScanQuery(Contents.ofUtf8("a b;"), 5, true, true, Contents.ofUtf8("a b;/é"));
@@ -111,6 +149,10 @@ class RequestHeadTest {
             GET  | /records?consistency=SECRET |                  |         | consistency must be
             PUT  | /records/k                  | If-Match         | W/"7"   | If-Match must be
             PUT  | /records/k                  | If-Match         | "7      | If-Match must be
+            PUT  | /records/k                  | If-Match         | "07"    | If-Match must be
+            PUT  | /records/k                  | If-Match         | ,       | If-Match must be
+            PUT  | /records/k                  | If-Match         | *, "7"  | If-Match must be
+            PUT  | /records/k                  | If-None-Match    | "x"     | If-None-Match must be *
             PUT  | /records/k                  | If-None-Match    | "7"     | If-None-Match must be *
             PUT  | /records/k                  | Idempotency-Key  | ''      | Idempotency-Key is empty
             PUT  | /records/k                  | Content-Encoding | gzip    | not supported
@@ -158,8 +200,14 @@ class RequestHeadTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Idempotency-Key,k", "If-Match,*", "If-None-Match,*", "Content-Encoding,identity", "Transfer-Encoding,chunked",
-        "Content-Type,text/plain", "Expect,100-continue", "Host,node", "Origin,null", "Sec-Fetch-Site,none"
+        "Idempotency-Key,k",
+        "Content-Encoding,identity",
+        "Transfer-Encoding,chunked",
+        "Content-Type,text/plain",
+        "Expect,100-continue",
+        "Host,node",
+        "Origin,null",
+        "Sec-Fetch-Site,none"
     })
     void rejectsARepeatedHeader(String name, String value) {
         assertThatThrownBy(() -> parseHead("PUT", "/records/k", name, value, name, value))
@@ -171,6 +219,9 @@ class RequestHeadTest {
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), "/v1/customers/eu%3Aa%2Fb+c" + suffix);
         for (int index = 0; index < headers.length; index += 2) {
             request.headers().add(headers[index], headers[index + 1]);
+        }
+        if (!request.headers().contains("Host")) {
+            request.headers().set("Host", "node");
         }
         return RequestHead.parse(request);
     }

@@ -56,8 +56,8 @@ class RetainedContentsTest {
     }
 
     private static void passMarkers(EmbeddedChannel channel, Digester digester) {
-        String request = "GET /" + "p".repeat(200) + createMarker("path") + " HTTP/1.1\r\nIdempotency-Key: "
-                + createMarker("header") + "\r\n\r\n";
+        String request = "GET /" + "p".repeat(200) + createMarker("path")
+                + " HTTP/1.1\r\nHost: node\r\nIdempotency-Key: " + createMarker("header") + "\r\n\r\n";
         channel.writeInbound(Unpooled.wrappedBuffer(request.getBytes(ISO_8859_1)));
         channel.releaseInbound();
         digester.computeKeyDigest("eu:1", ByteString.copyFromUtf8(createMarker("digester")));

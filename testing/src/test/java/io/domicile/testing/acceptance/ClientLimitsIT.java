@@ -67,7 +67,7 @@ class ClientLimitsIT {
     void survivesHttpCallersThatDoNotRead() throws IOException {
         repeatAction(CONNECTION_COUNT, connections::openHttpConnection);
 
-        connections.sendToAll(("GET /v1/customers/" + customerId + "/records/large HTTP/1.1\r\n\r\n")
+        connections.sendToAll(("GET /v1/customers/" + customerId + "/records/large HTTP/1.1\r\nHost: node\r\n\r\n")
                 .repeat(READS_PER_CONNECTION)
                 .getBytes(US_ASCII));
 
@@ -78,7 +78,7 @@ class ClientLimitsIT {
     void survivesPipelinedProbesWhoseResponsesAreNotRead() throws IOException {
         repeatAction(CONNECTION_COUNT, connections::openHttpConnection);
 
-        connections.sendToAll("GET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n"
+        connections.sendToAll("GET /healthz HTTP/1.1\r\nHost: node\r\n\r\nGET /metrics HTTP/1.1\r\nHost: node\r\n\r\n"
                 .repeat(1000)
                 .getBytes(US_ASCII));
 

@@ -274,15 +274,17 @@ class OutageIT {
         try (StalledConnections connections = new StalledConnections(CLUSTER, "us-3", "admin")) {
             connections.openHttpConnection();
             CLUSTER.runLocal("pause", "us-3");
-            connections.sendToAll("POST /v1/customers/%s/%s?expected_epoch=1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
-                    .formatted(customerId, path, body.length(), body)
-                    .getBytes(StandardCharsets.US_ASCII));
+            connections.sendToAll(
+                    "POST /v1/customers/%s/%s?expected_epoch=1 HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s"
+                            .formatted(customerId, path, body.length(), body)
+                            .getBytes(StandardCharsets.US_ASCII));
             curl.sendRequest("POST", customerId + "/rehome", "--data", pin).requireStatus(200);
             Thread.sleep(500);
             switch (input) {
                 case NONE -> {}
                 case PIPELINED_REQUEST ->
-                    connections.sendToAll("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                    connections.sendToAll(
+                            "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
                 case TLS_CLOSE_NOTIFY -> connections.closeTlsOutput();
                 case TCP_RESET -> connections.resetAll();
             }
