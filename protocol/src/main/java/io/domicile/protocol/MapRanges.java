@@ -12,6 +12,9 @@ public final class MapRanges {
     private static final int REPLICA_IDS_PER_INCARNATION = 1_000_000;
     private static final int NODE_IDS_PER_INCARNATION = 1_000;
 
+    /** An incarnation's further blocks of node ids are this far apart. {@link Limits#MAX_NODES} ids stay below 2^31. */
+    private static final int NODE_ID_BLOCK_STRIDE = 400_000_000;
+
     private MapRanges() {}
 
     public static long getFirstVersion(int incarnation) {
@@ -35,6 +38,18 @@ public final class MapRanges {
     /** Returns the lowest offset in the jurisdiction's range of ids that a node can get in {@code map} or a later version. */
     public static int getFirstNodeOffset(Topology.Jurisdiction map) {
         return getIncarnation(map.version()) * NODE_IDS_PER_INCARNATION;
+    }
+
+    /** Returns the id after the highest that {@code map} lists in the blocks whose first starts at {@code firstId}. */
+    public static int findNextNodeId(Topology.Jurisdiction map, int firstId) {
+        int offset = map.regions().stream()
+                .flatMap(region -> region.nodes().stream())
+                .mapToInt(node -> node.id() - firstId)
+                .filter(each -> each >= 0 && each % NODE_ID_BLOCK_STRIDE < NODE_IDS_PER_INCARNATION)
+                .map(each -> each + 1)
+                .reduce(0, Math::max);
+        boolean isBlockFull = offset % NODE_ID_BLOCK_STRIDE == NODE_IDS_PER_INCARNATION;
+        return firstId + offset + (isBlockFull ? NODE_ID_BLOCK_STRIDE - NODE_IDS_PER_INCARNATION : 0);
     }
 
     /** Returns whether {@code map} is at most {@link #MAX_LOST_INCARNATIONS} above the disks' {@code highestIncarnation}. */

@@ -8,6 +8,7 @@ import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options and the output of the commands that create node directories. A picocli mixin. */
@@ -35,11 +36,31 @@ final class InstallOptions extends DirectoryOption {
                 .toList();
         Table table = new Table("NODE", "HOST", "DIRECTORY");
         nodes.forEach(node -> table.addRow(node.name(), node.host(), node.directory()));
-        console.printResult(new Result(nodes), () -> """
+        Optional<String> surplus = describeSurplusNodes(directory.topology(), added.getFirst());
+        surplus.ifPresent(console::printProgress);
+        console.printResult(
+                new Result(nodes), () -> """
                 %s
 
-                Copy each directory to its host, and start it there. Replicas then move to it.
+                Copy each directory to its host, and start it there.%s
                   domicile server --config DIRECTORY/node.json
-                """.formatted(table));
+                """.formatted(table, surplus.isEmpty() ? " Replicas then move to it." : ""));
+    }
+
+    /** A region has one replica of each partition. A further node is legal, since it can replace one that is drained. */
+    static Optional<String> describeSurplusNodes(Topology topology, Topology.Node added) {
+        Topology.Region region = topology.locateNode(added.id()).getRegion();
+        long activeCount = region.nodes().stream()
+                .filter(node -> node.state() == Topology.NodeState.ACTIVE)
+                .count();
+        return activeCount <= topology.partitionCount()
+                ? Optional.empty()
+                : Optional.of(
+                        "warning: region %s has %d active nodes, but partition_count is %d, so %d of them will hold no customers until another is drained or lost"
+                                .formatted(
+                                        region.name(),
+                                        activeCount,
+                                        topology.partitionCount(),
+                                        activeCount - topology.partitionCount()));
     }
 }

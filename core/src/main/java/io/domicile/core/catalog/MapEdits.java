@@ -291,10 +291,7 @@ public final class MapEdits {
 
     private static int allocateNodeId(Topology topology, Jurisdiction map) {
         int firstId = NODE_ID_RANGE * (topology.jurisdictions().indexOf(map) + 1) + MapRanges.getFirstNodeOffset(map);
-        return map.regions().stream()
-                .flatMap(region -> region.nodes().stream())
-                .mapToInt(node -> node.id() + 1)
-                .reduce(firstId, Math::max);
+        return MapRanges.findNextNodeId(map, firstId);
     }
 
     private static Jurisdiction setState(Topology topology, Node node, NodeState state) {

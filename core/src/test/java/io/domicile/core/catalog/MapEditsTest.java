@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Node;
 import io.domicile.protocol.Topology.NodeState;
 import io.domicile.protocol.Topology.Region;
 import io.domicile.protocol.wire.NodeReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,24 @@ class MapEditsTest {
         assertThat(cluster.addNode(1).id()).isEqualTo(1_000_001);
         assertThat(abroad.findLocation(2_000_000)).isPresent();
         assertThat(cluster.countReplicas(node)).isZero();
+    }
+
+    @Test
+    void allocatesDisjointNodeIdsInIncarnationsThatLostEachOthersMaps() {
+        List<Integer> nodeIds = new ArrayList<>();
+        Jurisdiction map = cluster.getMap();
+        for (int incarnation = 0; incarnation < 2; incarnation++) {
+            Topology topology = cluster.topology.withJurisdiction(new Jurisdiction(
+                    map.name(), map.regions(), MapRanges.getFirstVersion(incarnation), map.replicas()));
+            for (int index = 0; index < 1_002; index++) {
+                String name = "eu-new-" + index;
+                topology = topology.withJurisdiction(
+                        MapEdits.addNode(topology, "eu-0", new NodeAddress(name, name + ".example", 1, 2, 3)));
+                nodeIds.add(MapEdits.requireNode(topology, name).id());
+            }
+        }
+
+        assertThat(nodeIds).doesNotHaveDuplicates();
     }
 
     @Test
