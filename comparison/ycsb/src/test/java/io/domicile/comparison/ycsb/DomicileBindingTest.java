@@ -3,6 +3,7 @@ package io.domicile.comparison.ycsb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.cli.console.Polling;
 import io.domicile.cli.deploy.ClusterProvisioner;
 import io.domicile.cli.deploy.FirstStart;
 import io.domicile.cli.deploy.TopologyFile;
@@ -12,6 +13,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.DomicileServer;
 import io.domicile.server.NodeConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +60,21 @@ class DomicileBindingTest {
         properties.setProperty("domicile.cert", credentials.resolve("app.pem").toString());
         properties.setProperty("domicile.key", credentials.resolve("app.key").toString());
         BINDING.setProperties(properties);
-        BINDING.init();
+        if (!Polling.waitUntil(
+                Duration.ofSeconds(60), Duration.ofMillis(100), DomicileBindingTest::tryConnectBinding)) {
+            // The exception of this attempt names the cause.
+            BINDING.init();
+        }
+    }
+
+    /** A new node refuses clients until it has verified its cluster secret with both other regions. */
+    private static boolean tryConnectBinding() {
+        try {
+            BINDING.init();
+            return true;
+        } catch (DBException _) {
+            return false;
+        }
     }
 
     @AfterAll
