@@ -771,7 +771,7 @@ components:
         version: {type: integer, format: int64}
         home: {type: string}
         digest: {type: string, description: Present for a quarantined customer.}
-        quarantine_reason: {type: string, description: Absent if the customer is served.}
+        quarantine_reasons: {type: array, items: {type: string}, description: All reasons. Absent if the customer is served.}
     ScanPage:
       type: object
       required: [records, cursor, jurisdiction]

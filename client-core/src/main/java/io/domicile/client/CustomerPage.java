@@ -15,10 +15,9 @@ public record CustomerPage(List<Entry> customers, Optional<CustomerQuery> nextQu
      *
      * @param id empty only for a quarantined customer whose id is lost or unreadable
      * @param version at least that of the customer's last write
-     * @param quarantineReason such as {@code damaged}; empty if the customer is served
+     * @param quarantineReasons all reasons, such as {@code damaged}; empty if the customer is served
      */
-    public record Entry(
-            Optional<String> id, Digest digest, long version, String home, Optional<String> quarantineReason) {
+    public record Entry(Optional<String> id, Digest digest, long version, String home, List<String> quarantineReasons) {
         /** Omits the id. */
         @Override
         public String toString() {

@@ -14,7 +14,6 @@ import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.PlacementResult;
-import io.domicile.protocol.wire.QuarantineReason;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,9 +116,9 @@ final class ResultDecoder {
                         new Digest(entry.getDigestHigh(), entry.getDigestLow()),
                         entry.getVersion(),
                         getRegionName(entry.getHome()),
-                        Optional.of(entry.getQuarantineReason())
-                                .filter(reason -> reason != QuarantineReason.QUARANTINE_REASON_NONE)
-                                .map(Quarantine::getName)))
+                        entry.getQuarantineReasonsList().stream()
+                                .map(Quarantine::getName)
+                                .toList()))
                 .toList();
     }
 

@@ -29,7 +29,7 @@ final class CustomerListing {
 
     @Option(
             names = "--quarantined",
-            description = "List the customers who wait for an operator, each with its digest and the reason.")
+            description = "List the customers who wait for an operator, each with its digest and all reasons.")
     private boolean quarantinedOnly;
 
     @Option(names = "--slice", paramLabel = "I/N", description = "List one of N disjoint parts. I is from 0 to N-1.")
@@ -136,7 +136,7 @@ final class CustomerListing {
                         name,
                         entry.digest().toString(),
                         entry.home(),
-                        entry.quarantineReason().orElseThrow())
+                        String.join(",", entry.quarantineReasons()))
                 : name;
     }
 

@@ -17,6 +17,7 @@ import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,11 +129,10 @@ final class ListReader {
             return true;
         }
         ByteString customerId = readCustomerId(digest);
-        QuarantineReason reason = Quarantine.getReason(header.getPlacement());
+        Set<QuarantineReason> reasons = Quarantine.getReasons(header.getPlacement());
         Damage damage = customers.findDamage(digest);
         if (damage != null && damage.isUnrepairable()) {
-            reason = Quarantine.getReason(Quarantine.addReason(
-                    header.getPlacement().toBuilder(), QuarantineReason.QUARANTINE_REASON_DAMAGED));
+            reasons.add(QuarantineReason.QUARANTINE_REASON_DAMAGED);
         } else if (damage != null && (customerId.isEmpty() || request.getQuarantinedOnly())) {
             return false;
         }
@@ -142,7 +142,7 @@ final class ListReader {
                 .setCustomerId(customerId)
                 .setVersion(header.getVersion())
                 .setHome(header.getPlacement().getHome())
-                .setQuarantineReason(reason));
+                .addAllQuarantineReasons(reasons));
         return true;
     }
 

@@ -20,16 +20,16 @@ public record CustomerPageJson(
             long version,
             String home,
             @Nullable String digest,
-            @Nullable String quarantineReason) {
+            @Nullable List<String> quarantineReasons) {
         public static CustomerJson of(CustomerPage.Entry entry) {
             boolean needsDigest =
-                    entry.id().isEmpty() || entry.quarantineReason().isPresent();
+                    entry.id().isEmpty() || !entry.quarantineReasons().isEmpty();
             return new CustomerJson(
                     entry.id().orElse(null),
                     entry.version(),
                     entry.home(),
                     needsDigest ? entry.digest().toString() : null,
-                    entry.quarantineReason().orElse(null));
+                    entry.quarantineReasons().isEmpty() ? null : entry.quarantineReasons());
         }
 
         /** Omits the id. */

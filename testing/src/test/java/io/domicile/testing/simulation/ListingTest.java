@@ -80,7 +80,7 @@ class ListingTest {
 
             assertThat(listCustomers(script, false)).singleElement().satisfies(entry -> {
                 assertThat(entry.getCustomerId().toStringUtf8()).isEqualTo(script.customer.id());
-                assertThat(entry.getQuarantineReason()).isEqualTo(QuarantineReason.QUARANTINE_REASON_NONE);
+                assertThat(entry.getQuarantineReasonsList()).isEmpty();
             });
             assertThat(listCustomers(script, true)).isEmpty();
         });
@@ -98,15 +98,16 @@ class ListingTest {
                 assertThat(entry.getCustomerId()).isEmpty();
                 assertThat(entry.getDigestHigh())
                         .isEqualTo(script.customer.digest().high());
-                assertThat(entry.getQuarantineReason()).isEqualTo(QuarantineReason.QUARANTINE_REASON_DAMAGED);
+                assertThat(entry.getQuarantineReasonsList())
+                        .containsExactly(QuarantineReason.QUARANTINE_REASON_DAMAGED);
             });
 
             sendRestore(script, /* hasMore= */ true);
             restartNodes(script);
             assertThat(listCustomers(script, true)).singleElement().satisfies(entry -> {
                 assertThat(entry.getCustomerId().toStringUtf8()).isEqualTo(script.customer.id());
-                assertThat(entry.getQuarantineReason())
-                        .isEqualTo(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE);
+                assertThat(entry.getQuarantineReasonsList())
+                        .containsExactly(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE);
             });
 
             sendRestore(script, /* hasMore= */ false);
