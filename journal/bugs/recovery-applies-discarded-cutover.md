@@ -35,3 +35,6 @@ reconciliation, and the node logs that it closes a gap.
 **A false alarm of the simulator.** Seed 3728 of `a2dbf644` committed a cutover on two disks, replaced one of them, and distrusted the others. The recovery deferred that
 cutover as designed, and `ONE_HOME` reported two headers with one sequence number. The check now skips exactly that frozen header, and only if a disk has lost state since
 the cutover. It still counts the move as committed, so a source that served the customer again would fail. `repeatsCommittedCutoverThatOnlyOneDiskStillHas` has the script.
+
+**The repair counted a deferred cutover as a loss.** Seeds 6404 and 6972 of `ff635e11` showed it in recoveries that had lost nothing. The repair took the cutover's sequence
+offset for lost changes, and marked the records as an earlier state if the cutover was detached. `GapRepairTest.deferredCutoverIsNoLostChange` covers both.

@@ -2,6 +2,7 @@ package io.domicile.core.partition;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.HeldChanges.Held;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -68,11 +69,13 @@ final class GapRepair {
                 replaceErasureByLoss(header);
             }
         }
+        long offset = holdsOnlyDeferredCutover(previous, held) ? first.change().getSequenceOffset() : 0;
         return Change.newBuilder()
                 .setDigestHigh(first.change().getDigestHigh())
                 .setDigestLow(first.change().getDigestLow())
                 .setHeader(header)
-                .setLostChangeCount(header.getSequence() - previous.getSequence() - 1)
+                .setSequenceOffset(offset)
+                .setLostChangeCount(header.getSequence() - previous.getSequence() - offset - 1)
                 .build();
     }
 
@@ -81,10 +84,16 @@ final class GapRepair {
         List<Held> survivors =
                 held.stream().dropWhile(each -> each.change().getScrubbed()).toList();
         Change.Builder repair = createRepair(previous, survivors.isEmpty() ? held : survivors).toBuilder();
-        if (survivors.isEmpty() && Customers.isResident(previous)) {
+        if (survivors.isEmpty() && Customers.isResident(previous) && !holdsOnlyDeferredCutover(previous, held)) {
             repair.getHeaderBuilder().setPlacement(LossMarks.markLoss(previous, previous.getPlacement()));
         }
         return repair.build();
+    }
+
+    /** Such a cutover directly follows {@code previous}, so no change is lost between them. */
+    private static boolean holdsOnlyDeferredCutover(CustomerHeader previous, SequencedCollection<Held> held) {
+        return held.getFirst().getPreviousSequence() == previous.getSequence()
+                && held.stream().allMatch(each -> DeferredCutovers.isDeferred(ChangeView.copyOf(each.change())));
     }
 
     /** The erasure has removed the records, because its disk lacked the change that disproves it. */
