@@ -48,3 +48,8 @@ Loading each stage for a whole batch, as requests do, might halve it. Until then
 With 18% of the store in the page cache, a restarted node listed 44,000 customers/s (one run), since each id is a random read. A file of ids in digest order would fix that, and would be one more place to erase.
 
 `export --all` is bound by its two requests per customer, not by the listing.
+
+## A request was answered twice
+
+Seeds 4972, 5531 and 7713 of `ff635e11` found it. A leader without a lease waits for a heartbeat round. If the request had ended meanwhile, that round woke its task again.
+`ListingTest.answersOnceIfHeartbeatRoundEndsAfterDeadline` has the script.

@@ -109,7 +109,7 @@ public final class CustomerLister {
             this.partition = partition;
             this.deadlineMillis = deadlineMillis;
             this.responder = responder;
-            query = readIndexes.openQuery(partition, task::wakeTask);
+            query = readIndexes.openQuery(partition, this::resumeRequest);
         }
 
         private boolean runStep() {
@@ -182,7 +182,7 @@ public final class CustomerLister {
                             first,
                             last,
                             command,
-                            reads -> load.isReady(store, clock, reads, this::resumeAfterLoad),
+                            reads -> load.isReady(store, clock, reads, this::resumeRequest),
                             list);
             return switch (outcome) {
                 case LISTED -> Response.newBuilder().setCustomerList(list);
@@ -193,8 +193,8 @@ public final class CustomerLister {
             };
         }
 
-        /** A load that ends after the answer has prepared the next request. */
-        private void resumeAfterLoad() {
+        /** A load or a heartbeat round can end after the answer, which must not be sent again. */
+        private void resumeRequest() {
             if (!isFinished) {
                 task.wakeTask();
             }

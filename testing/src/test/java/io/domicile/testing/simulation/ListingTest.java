@@ -7,14 +7,20 @@ import io.domicile.client.ListSlice;
 import io.domicile.client.internal.ListCollector;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.CustomerListEntry;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.QuarantineReason;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +54,49 @@ class ListingTest {
     }
 
     @Test
+    void answersOnceIfHeartbeatRoundEndsAfterDeadline() {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 0);
+            // Each restart gives the leader a chance to win the groups of another home.
+            for (int count = 0; findLedPartition(script, leader).isEmpty(); count++) {
+                assertThat(count).isLessThan(20);
+                script.getNode(EU, 1 + count % 2).holdDown(false);
+                script.runForMillis(700);
+                script.getNode(EU, 1 + count % 2).release();
+                script.runForMillis(100);
+            }
+            Digest digest = script.cluster
+                    .maps
+                    .getTopology()
+                    .getLastDigest(findLedPartition(script, leader).orElseThrow());
+            RequestView request = RequestView.copyOf(script.customer
+                    .createRequest()
+                    .setDigestHigh(digest.high())
+                    .setListCustomers(ListCustomers.newBuilder()
+                            .setLastDigestHigh(-1)
+                            .setLastDigestLow(-1)
+                            .setLimit(1))
+                    .build());
+            request.setRemainingMillis(1);
+            List<Response> responses = new ArrayList<>();
+            SimulatedShard shard = leader.findShard(0);
+
+            // The step ends the leases, and the cut delays the round.
+            leader.machine.clock.stepWallClock(1_000);
+            script.cutLinks((from, _) -> from == leader.machine);
+            shard.execute(() -> shard.shard.receiveRequest(
+                    request, Role.ADMIN, encoded -> responses.add(encoded.parseMessage(Response.parser()))));
+            script.runForMillis(50);
+            script.healLinks();
+            script.runForMillis(500);
+
+            assertThat(responses)
+                    .map(response -> response.getFailure().getCode())
+                    .containsExactly(FailureCode.FAILURE_CODE_UNAVAILABLE);
+        });
+    }
+
+    @Test
     void neitherFillsRecordCacheNorRehomes() {
         FaultScript.run(script -> {
             script.call(EU, script.createRehome(2));
@@ -63,12 +112,12 @@ class ListingTest {
                 script.runForMillis(ShardSettings.DEFAULT.homeFollowMillis() / 50);
             }
 
-            assertThat(store.mayHaveCachedRecords(script.customer.digest().low()))
+            assertThat(store.mayHaveCachedRecords(script.customer.digest().high()))
                     .isFalse();
             assertThat(store.getHeader(script.customer.digest()).getSequence()).isEqualTo(sequence);
             script.call(EU, script.createRehome(0));
             script.read(EU, "key");
-            assertThat(store.mayHaveCachedRecords(script.customer.digest().low()))
+            assertThat(store.mayHaveCachedRecords(script.customer.digest().high()))
                     .isTrue();
         });
     }
@@ -162,6 +211,14 @@ class ListingTest {
             next = page.next();
         }
         return entries;
+    }
+
+    /** Returns a partition whose three groups {@code node} leads. */
+    private static OptionalInt findLedPartition(FaultScript script, SimulatedNode node) {
+        return IntStream.range(0, FaultScript.PARTITION_COUNT)
+                .filter(partition -> script.listGroups(node).stream()
+                        .allMatch(group -> group.getPartition() != partition || group.getLeading()))
+                .findFirst();
     }
 
     private static CompletableFuture<ListCollector.Page> collectPage(
