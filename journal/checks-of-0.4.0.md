@@ -10,8 +10,8 @@ emulated delays, on three cores of a shared machine. The builds were from `a2dbf
 | After a restore of all jurisdictions with `--audit-logs` and no receipts, a customer was served in the jurisdiction that it had left. The logs had its move. | Fixed in `53c187e6`; not repeated on real processes. |
 | `status` showed a jurisdiction as serving, without a problem, while all its nodes refused clients because of an unverified secret. | Fixed. `ClusterSettingsTest.statusShowsNoServiceUntilANodeHasVerifiedItsSecret` failed before. |
 | At its first start after the upgrade, a jurisdiction without residents needs a running node abroad, which 0.3.0 did not need. | Documented. Its disks have no id that proves the secret, and with a wrong one it would create its departed customers again. |
-| The listing of the quarantine showed `unproven_copy` for a customer who was also an `undone_move`, and so had to be moved again. | Reported with the first finding. |
-| If a recovery lies between the copies and a finished move, the source keeps the restored records as `duplicate_id`. The manual said that it erases them. | Likewise. |
+| The listing of the quarantine showed `unproven_copy` for a customer who was also an `undone_move`, and so had to be moved again. | Fixed in `f6c18260`, which lists all reasons. `QuarantineListingTest` fails if only the highest is listed. |
+| If a recovery lies between the copies and a finished move, the source keeps the restored records as `duplicate_id`. The manual said that it erases them. | Reported with the first finding. |
 
 ## What passed on real processes
 
@@ -37,6 +37,17 @@ emulated delays, on three cores of a shared machine. The builds were from `a2dbf
 Not run: the quarantine reason `gap`, `--receipts` with files, a recovery with `--accept-lost-erasures`, a deployment of one jurisdiction,
 an `import` or `export` long enough to cause a re-home, and a real Jetty client.
 
+## Later checks
+
+Another model ran each of these once, on `b427fc70` with the changes of `6495a4de` and `f6c18260`. All passed.
+
+| Subject | Result |
+|---|---|
+| A node restarts with another secret | It answered neither three reads nor a second creation of an existing customer. |
+| Export under four writers of transfers, with 12 MiB between the two accounts | The sum was 0 in all five exports. |
+| Import of 393,216 lines from a pipe, lasting 50 s | None of 90 homes changed, as in the control of 14 s. |
+| A deployment of one jurisdiction | Its nodes verified the secret, and served `DomicileBindingTest` and a short `bin/compare`. Both now wait for that; the test had failed by connecting earlier. |
+
 ## Changed fault tests
 
 The model read each change of an existing test from `7ccbac39` to `20b0fcc6`. Four were weaker than necessary.
@@ -50,3 +61,7 @@ The model read each change of an existing test from `7ccbac39` to `20b0fcc6`. Fo
 
 `PlacementTracker.defersCutover` exempts one header: a frozen one with the sequence of the last header before a disk loss. The owner stays
 unchanged, so a source that serves again is still found. The replicas' copies of that header are not compared with each other.
+
+The second model read the others' changes from `20b0fcc6` to `f6c18260`. No fault test or checker became weaker. Two unit tests follow
+changed behaviour: readiness no longer waits for the home groups, which `node check-restart` now checks, and `RequestHeadTest` no longer
+requires the refusal of a repeated `If-Match` or `If-None-Match` line.
