@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +127,6 @@ final class PlacementDriver {
         private final Customer customer;
         private final int destination;
         private final boolean isMove;
-        private final LongConsumer stallRecorder;
         private final long startNanos = context.clock().getNanos();
         private boolean isChangeFinished;
         private long longestNanos;
@@ -142,7 +140,6 @@ final class PlacementDriver {
             this.customer = customer;
             this.destination = destination;
             isMove = destination != customer.getResidence().getJurisdiction();
-            stallRecorder = isMove ? statistics::recordMoveStall : statistics::recordRehomeStall;
             customer.getResidence().beginChange(isMove);
             sendPayment();
         }
@@ -185,12 +182,23 @@ final class PlacementDriver {
             }
         }
 
+        private void recordStall() {
+            if (isMove) {
+                statistics.recordMoveStall(longestNanos);
+            } else {
+                long nowNanos = context.clock().getNanos();
+                statistics.recordRehomeStall(
+                        longestNanos,
+                        context.faults().regionLosses().overlapsSpan(1L << destination, startNanos, nowNanos));
+            }
+        }
+
         private void handlePayment(long latencyNanos, boolean isLast) {
             longestNanos = Math.max(longestNanos, latencyNanos);
             if (isLast) {
                 customer.getResidence().endChange();
                 if (startNanos >= 0) {
-                    stallRecorder.accept(longestNanos);
+                    recordStall();
                 }
             } else if (isFinished()) {
                 sendPayment();

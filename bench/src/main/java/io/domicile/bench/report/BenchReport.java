@@ -122,6 +122,7 @@ public record BenchReport(
      * Re-homes and moves.
      *
      * @param skippedCount changes that were due while nearly every customer already had one
+     * @param rehomeStallOutsideLoss without the first seconds after a loss in the jurisdiction, which show its outage
      * @param timeToDone of the moves whose holders were all up
      * @param timeToDoneByRegion the same, by the home region that the customer left
      */
@@ -132,6 +133,7 @@ public record BenchReport(
             long abortedMoveCount,
             long skippedCount,
             Percentiles rehomeStall,
+            Percentiles rehomeStallOutsideLoss,
             Percentiles moveStall,
             Percentiles timeToDone,
             Map<String, Percentiles> timeToDoneByRegion,

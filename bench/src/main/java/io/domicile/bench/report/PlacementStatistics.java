@@ -6,6 +6,7 @@ import java.util.TreeMap;
 /** The counters and histograms of re-homes and moves. Not thread-safe. */
 public final class PlacementStatistics {
     private final DurationHistogram rehomeStall = new DurationHistogram();
+    private final DurationHistogram rehomeStallOutsideLoss = new DurationHistogram();
     private final DurationHistogram moveStall = new DurationHistogram();
     private final Map<String, DurationHistogram> timeToDoneByRegion = new TreeMap<>();
     private final DurationHistogram timeToDoneUnderFault = new DurationHistogram();
@@ -28,8 +29,11 @@ public final class PlacementStatistics {
         skippedCount++;
     }
 
-    public void recordRehomeStall(long nanos) {
+    public void recordRehomeStall(long nanos, boolean overlapsLoss) {
         rehomeStall.recordNanos(nanos);
+        if (!overlapsLoss) {
+            rehomeStallOutsideLoss.recordNanos(nanos);
+        }
     }
 
     public void recordMoveStall(long nanos) {
@@ -43,6 +47,7 @@ public final class PlacementStatistics {
 
     public void addAll(PlacementStatistics other) {
         rehomeStall.addAll(other.rehomeStall);
+        rehomeStallOutsideLoss.addAll(other.rehomeStallOutsideLoss);
         moveStall.addAll(other.moveStall);
         other.timeToDoneByRegion.forEach((region, time) -> getTimeToDone(region).addAll(time));
         timeToDoneUnderFault.addAll(other.timeToDoneUnderFault);
@@ -67,6 +72,7 @@ public final class PlacementStatistics {
                 abortedMoveCount,
                 skippedCount,
                 rehomeStall.summarize(),
+                rehomeStallOutsideLoss.summarize(),
                 moveStall.summarize(),
                 timeToDone.summarize(),
                 byRegion,

@@ -39,6 +39,10 @@ final class TextReport {
         appendPercentiles("Read latency", traffic.total().readLatency());
         appendPercentiles("Write latency", traffic.total().writeLatency());
         appendPercentiles("Re-home stall", report.placements().rehomeStall());
+        Percentiles stallOutsideLoss = report.placements().rehomeStallOutsideLoss();
+        if (stallOutsideLoss.count() < report.placements().rehomeStall().count()) {
+            appendPercentiles("Re-home stall, outside loss", stallOutsideLoss);
+        }
         appendPercentiles("Move stall", report.placements().moveStall());
         appendPercentiles("Time to done", report.placements().timeToDone());
         appendPercentiles("Time to done, under a fault", report.placements().timeToDoneUnderFault());

@@ -388,6 +388,21 @@ class PassRulesTest {
             assertThat(listFailures()).isEqualTo(expectedPassed ? List.of() : List.of("failed_rehomes (cluster)"));
         }
 
+        @ParameterizedTest
+        @CsvSource({"119, eu-1, 1", "119.9, eu-1, 0", "124, eu-2, 0", "126, eu-2, 1", "121, us-1, 1", "190, eu-1, 1"})
+        void reportsRehomeStallWithAndWithoutLoss(double atSeconds, String home, long expectedCountOutsideLoss)
+                throws Exception {
+            addBankTimeline();
+            run.setPaymentReply(createAnswer(200, home));
+            run.addRehome(atSeconds, run.createCustomer(home));
+
+            BenchReport.Placements placements = run.execute().placements();
+
+            assertThat(placements.rehomeStall().count()).isOne();
+            assertThat(placements.rehomeStall().maxMillis()).isCloseTo(200, within(2.0));
+            assertThat(placements.rehomeStallOutsideLoss().count()).isEqualTo(expectedCountOutsideLoss);
+        }
+
         @Test
         void limitsTimeToDoneWhileHoldersAreUp() throws Exception {
             addBankTimeline();

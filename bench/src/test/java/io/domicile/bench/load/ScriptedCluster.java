@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Nine regions of one node each, whose behavior a test sets through the fields. */
@@ -47,6 +48,9 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
     double moveSeconds = 3;
     Optional<DomicileException> rehomeError = Optional.empty();
     Optional<String> receiptError = Optional.empty();
+
+    /** Receives the payments that probe a placement change. By default they stay open. */
+    Consumer<ResultListener> paymentHandler = _ -> {};
 
     private final ManualClock clock;
     private final Map<String, Long> electionCounts = new HashMap<>();
@@ -93,11 +97,12 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
                 .toList());
     }
 
-    /** Only a {@link ScriptedRun.Request} is answered, so the payments that probe a placement change stay open. */
     @Override
     public void sendAttempt(int region, int clientSelector, CheckedRequest request, ResultListener listener) {
         if (request instanceof ScriptedRun.Request) {
             request.sendAttempt(null, listener);
+        } else {
+            paymentHandler.accept(listener);
         }
     }
 

@@ -154,6 +154,11 @@ final class ScriptedRun {
         });
     }
 
+    /** Answers each payment that probes a placement change. The answer has no balance, so it is a violation. */
+    void setPaymentReply(Reply reply) {
+        cluster.paymentHandler = listener -> new Request(true, List.of(reply)).sendAttempt(null, listener);
+    }
+
     void addRehome(double atSeconds, Customer customer) {
         addChange(atSeconds, customer, slice -> placements.startRehome(slice));
     }
