@@ -33,6 +33,9 @@ final class GapCopies {
 
     /** Visits each customer whose gap has stayed open, with the sequence number that its copy needs. */
     void visitDueCopies(ObjLongConsumer<Digest> visitor) {
+        if (heldChanges.getAll().isEmpty()) {
+            return;
+        }
         boolean isCatchingUp = groups.stream().allMatch(group -> group.getLeader() == null)
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
         long nowMillis = clock.getNowMillis();
