@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost the main job
+# What the fixes cost the main job
+
+## 0.3.0
 
 `bank` ran with 200,000 customers at 300,000 operations/s for 120 s, with its region loss. The nodes had 20 cores of an otherwise idle
 32-core virtual machine, and the generator 11. The runs alternated with 0.2.0 (`e249f43`), in the order of the tables. No run had a violation.
@@ -38,3 +40,65 @@ An earlier comparison ran while the host withheld several cores, so no run passe
 | `359b49a` | 7.6 | 34.9 | 279 | 7.7 | 31,444 |
 | `e249f43` | 4.9 | 38.5 | 54 | 0.92 | 0 |
 | `359b49a` | 3.2 | 40.3 | 24 | 0.89 | 0 |
+
+## 0.4.0
+
+`bank` ran for 40 s with 150,000 customers at 300,000 operations/s and its region loss, on an idle machine, in this order.
+Every run missed a limit. One earlier run of `7ccbac39` timed out while the host withheld CPU time.
+
+| Commit | Shard µs per read, write, cycle | Generator µs | Allocated bytes per operation | Write outage, ms | Re-home stall p99, ms |
+|---|---|---|---|---|---|
+| `ca2ef329` | 4.94, 35.6, 63.3 | 11.9 | 801 | 929 | 115 |
+| `7ccbac39` | 4.65, 33.8, 57.9 | 11.6 | 775 | 847 | 54 |
+| `ca2ef329` | 5.03, 36.6, 64.1 | 12.5 | 794 | 718 | 95 |
+| `7ccbac39` | 4.65, 33.9, 57.9 | 11.9 | 776 | 829 | 55 |
+| `ca2ef329` | 5.20, 37.5, 66.6 | 13.0 | 778 | 822 | 87 |
+
+### The re-home stall
+
+We found no cause in the code, and could not reproduce the difference. The first guesses were wrong: a version offset delays
+only a customer with 64 uncommitted writes, the applier wakes requests and announces commits as before, a restarted node proves
+its secret from its own disk, and the new election rule needs a stalled log.
+
+Two experiments used `eu` alone, its 200 re-homes/s, the round trips of `bank`, and a silent loss and restart of `eu-1`.
+Neither has the load of `bank`.
+
+| Experiment | `7ccbac39` | `866ff937` or later |
+|---|---|---|
+| Simulator, one seed, 8,114 re-homes: p50 and p99 before the loss, ms | 31.6, 38.0 | 31.5, 37.9 |
+| The same: stalls above 80 ms, all of them at the loss | 63 | 62 |
+| Processes on a shared machine, one run of about 7,000 re-homes: p50, ms | 46.3 | 45.8 |
+| The same: stalls above 70 ms | 410 | 415 |
+
+The p99 of a short run is unstable. In the simulator, each second of outage stalls about 170 re-homes, by anything up to the
+outage. Extrapolated to the outages above, 100 to 180 stalls exceed 55 ms, and the p99 is the 200th longest of 20,000. Once
+other delays fill the remaining ranks, each further sample adds about 6 ms, so 55 and 115 ms are about ten samples apart, while
+chance alone varies the count by twelve. A second seed moved the p99 of `7ccbac39` from 47 to 57 ms, with samples from before the
+loss standing in for `us` and `br`. In the full run of 300 s, the p99 is the 1,500th longest.
+
+Noise is thus the likely explanation, but no proof: three runs of three were worse. The report now also has
+`rehome_stall_outside_loss`, which separates a slower re-home from the outage.
+
+### Shard time
+
+A bisection ran four clusters at once on an idle machine, each `eu` alone at 80,000 operations/s. Only one column's figures are
+comparable, and their noise is about 5%. They are µs per read, write and cycle.
+
+| Commit | Round A | Round C | Round E | Other rounds |
+|---|---|---|---|---|
+| `7ccbac39` | 6.04, 36.7, 77 | | 5.50, 35.1, 62 | |
+| Before the step timer | 5.76, 34.9, 76 | 5.07, 33.6, 58 | | |
+| `c199ca53`, the step timer | 6.42, 35.6, 83 | 5.00, 33.3, 59 | 5.74, 35.5, 64 | |
+| With hybrid time, before the new index | | 5.39, 34.5, 61 | 5.68, 36.0, 63 | |
+| `c689e70b`, the index outside the heap | | | | 5.59, 37.3, 62; 5.54, 37.5, 63 |
+| `866ff937`, with ticks | | | | 5.64, 37.3, 65; 5.91, 38.3, 68 |
+
+So the changes before the index cost about 3%, not 8%, and the index probably adds 4% to a write.
+
+A review of the diffs, without a profile, found no new allocation, stream or clock reading per request in the client, the
+decoder or the core. A read gained a few flag tests. A write gained 9 header bytes, two subscriber calls per replica, and one
+lookup if its customer has pending writes; its commit time comes from the cached clock. The index allocates a `Customer` for
+each load, and a follower decodes a whole header once only for its generation.
+
+`GapCopies` ran streams for each partition every 50 ms, in 0.3.0 too, and now returns at once without held changes. That gain
+was not measured, and is expected to be far below the noise.
