@@ -90,6 +90,7 @@ public final class DomicileServer implements AutoCloseable {
     private final LoopClients clients;
     private final EventLoopGroup shardLoops;
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
+    private final EventLoopGroup dialLoops = EventLoops.createGroup("dial", 1);
     private final EventLoopGroup httpLoops;
     private final NodeLogs logs = new NodeLogs();
     private final List<ShardRunner> shards = new ArrayList<>();
@@ -265,8 +266,8 @@ public final class DomicileServer implements AutoCloseable {
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {
-            LinkContext links =
-                    new LinkContext(shardLoops.next(), index, tls, setup.secretFingerprint, gossip::requestExchange);
+            LinkContext links = new LinkContext(
+                    shardLoops.next(), dialLoops.next(), index, tls, setup.secretFingerprint, gossip::requestExchange);
             opening.add(CompletableFuture.supplyAsync(
                     () -> new ShardRunner(
                             setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
@@ -491,6 +492,7 @@ public final class DomicileServer implements AutoCloseable {
     private void releaseResources() {
         timers.close();
         stopLoops(handshakeLoops, 0);
+        stopLoops(dialLoops, 0);
         holder.close();
         settingsFile.close();
         clients.close();

@@ -24,7 +24,9 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -39,6 +41,7 @@ public final class Connector {
 
     private final TlsContexts tls;
     private final String secretFingerprint;
+    private final @Nullable EventLoop dialLoop;
 
     /** A node's answer to a {@link MapOffer}. {@code maps} are those that it has newer. */
     public record MapReply(
@@ -74,6 +77,12 @@ public final class Connector {
 
     /** Creates a connector that only nodes with the secret of {@code secretFingerprint} accept. */
     public Connector(TlsContexts tls, String secretFingerprint) {
+        this(tls, secretFingerprint, null);
+    }
+
+    /** TLS handshakes take milliseconds of CPU time. They run on {@code dialLoop}, or if it is null on each connection's loop. */
+    public Connector(TlsContexts tls, String secretFingerprint, @Nullable EventLoop dialLoop) {
+        this.dialLoop = dialLoop;
         this.secretFingerprint = secretFingerprint;
         this.tls = tls;
     }
@@ -267,11 +276,16 @@ public final class Connector {
                     HANDSHAKE_TIMEOUT_MILLIS,
                     TimeUnit.MILLISECONDS);
             promise.addListener(done -> timeout.cancel(false));
-            Dialer.dialHost(loop, host, port, this::initChannel).addListener(dialing -> {
-                if (!dialing.isSuccess()) {
-                    promise.tryFailure(dialing.cause());
-                }
-            });
+            try {
+                Dialer.dialHost(Objects.requireNonNullElse(dialLoop, loop), host, port, this::initChannel)
+                        .addListener(dialing -> {
+                            if (!dialing.isSuccess()) {
+                                promise.tryFailure(dialing.cause());
+                            }
+                        });
+            } catch (RejectedExecutionException dialLoopStopped) {
+                promise.tryFailure(dialLoopStopped);
+            }
             return promise;
         }
 
@@ -289,11 +303,27 @@ public final class Connector {
             if (event instanceof SslHandshakeCompletionEvent completion) {
                 if (completion.isSuccess()) {
                     peer = authenticateNode(context);
-                    context.writeAndFlush(Frames.encodeFrame(context.alloc(), hello));
+                    sendHello(context.channel());
                 } else {
                     promise.tryFailure(completion.cause());
                 }
             }
+        }
+
+        /** Moves the channel to {@link #loop} first. The node sends no frame before the hello. */
+        private void sendHello(Channel channel) {
+            if (loop.inEventLoop()) {
+                channel.writeAndFlush(Frames.encodeFrame(channel.alloc(), hello));
+                return;
+            }
+            channel.deregister()
+                    .addListener(deregistered -> loop.register(channel).addListener(registered -> {
+                        if (registered.isSuccess()) {
+                            sendHello(channel);
+                        } else {
+                            promise.tryFailure(registered.cause());
+                        }
+                    }));
         }
 
         @Override

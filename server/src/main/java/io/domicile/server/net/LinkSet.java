@@ -179,7 +179,7 @@ abstract sealed class LinkSet permits PeerLinks, BorderLinks {
 
     private Future<Connection> dialNode(
             int nodeId, int lane, Function<Connection, ConnectionListener> listenerFactory) {
-        return new Connector(tls, context.secretFingerprint())
+        return new Connector(tls, context.secretFingerprint(), context.dialLoop())
                 .connectNode(
                         context.loop(),
                         topology,

@@ -36,7 +36,7 @@ final class TestNode implements ShardInput, AutoCloseable {
     static final int MAX_CLIENT_COUNT = 8;
     static final int BUDGET_BYTES = 16 << 20;
 
-    final EventLoopGroup group = EventLoops.createGroup("test", 1);
+    final EventLoopGroup group = EventLoops.createGroup("test", 2);
     final EventLoop loop = group.next();
     final BlockingQueue<String> receivedFrames = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> refusingNodeIds = new LinkedBlockingQueue<>();
@@ -58,7 +58,7 @@ final class TestNode implements ShardInput, AutoCloseable {
         this.tls = tls;
         // No test sends an order, so there is no audit log.
         connections = new ShardConnections(
-                new LinkContext(loop, 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add),
+                new LinkContext(loop, group.next(), 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add),
                 topology,
                 new RequestAuditor(null, () -> topology, () -> true, null),
                 new NodeMetrics(0),
