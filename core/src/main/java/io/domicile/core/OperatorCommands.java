@@ -6,25 +6,29 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.partition.QuarantineIndex;
+import io.domicile.core.raft.Leader;
+import io.domicile.core.raft.Quorums;
+import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
-import io.domicile.protocol.Limits;
-import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
-import io.domicile.protocol.wire.QuarantinedCustomer;
+import io.domicile.protocol.wire.Membership;
+import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
@@ -39,10 +43,12 @@ final class OperatorCommands {
     private final HolderRegistry holders;
     private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
+    private final StatusScanner scanner;
 
     OperatorCommands(
             LocalShard localShard,
             Counters counters,
+            LoopScheduler scheduler,
             ShardHealth health,
             RecordStore store,
             Partitions partitions,
@@ -59,9 +65,27 @@ final class OperatorCommands {
         this.holders = holders;
         this.recovery = recovery;
         this.driver = driver;
+        scanner = new StatusScanner(scheduler, partitions, customers, driver);
     }
 
-    Response.Builder execute(Request request, Role role) {
+    void execute(Request request, Role role, Consumer<Response.Builder> responder) {
+        Response.Builder answer = runCommand(request, role);
+        if (answer != null) {
+            responder.accept(answer);
+            return;
+        }
+        // The scan comes second, so a status that shows the end of a reconciliation also has its quarantines.
+        ShardStatus.Builder status = describeShard();
+        status.addAllHoldersInUse(status.getHoldersList().stream()
+                .filter(holder -> holders.isInUse(holder.getNodeId(), holder.getDiskId()))
+                .toList());
+        scanner.requestScan(
+                !request.getGetShardStatus().getOmitsMoves(),
+                scanned -> responder.accept(Response.newBuilder().setShardStatus(status.mergeFrom(scanned))));
+    }
+
+    /** Returns null if the answer is the shard's status. */
+    private Response.@Nullable Builder runCommand(Request request, Role role) {
         if (request.hasGetTopology()) {
             if (localShard.getJurisdiction().version()
                     < request.getGetTopology().getMinVersion()) {
@@ -90,21 +114,15 @@ final class OperatorCommands {
                         .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, problem));
             }
         }
-        ShardStatus.Builder status = getStatus().toBuilder();
-        status.addAllHoldersInUse(status.getHoldersList().stream()
-                .filter(holder -> holders.isInUse(holder.getNodeId(), holder.getDiskId()))
-                .toList());
-        if (!request.getGetShardStatus().getOmitsMoves()) {
-            status.addAllMoves(driver.listUnfinishedMoves());
-        }
-        return Response.newBuilder().setShardStatus(status);
+        return null;
     }
 
+    /** With more quarantined or damaged customers than one step visits, their fields are those of an earlier call. */
     ShardStatus getStatus() {
-        List<QuarantinedCustomer> quarantined =
-                QuarantineIndex.listCustomers(customers, Digest.MIN, Digest.MAX, Integer.MAX_VALUE).stream()
-                        .filter(this::leadsOwningGroup)
-                        .toList();
+        return describeShard().mergeFrom(scanner.refreshResult()).build();
+    }
+
+    private ShardStatus.Builder describeShard() {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(localShard.getDiskId())
                 .setStoredBytes(store.getStoredBytes())
@@ -114,13 +132,8 @@ final class OperatorCommands {
                 .setDiskFull(health.isDiskFull())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
-                .setUnrepairableCustomerCount(
-                        customers.listUnrepairableCustomers().size())
-                .setQuarantinedCustomerCount(quarantined.size())
-                .addAllQuarantinedCustomers(
-                        quarantined.stream().limit(Limits.MAX_LISTED_MOVES).toList())
                 .addAllHolders(holders.listHolders())
-                .setMovingCustomerCount(driver.countMovingCustomers())
+                .setMovingCustomerCount(driver.getMovingCustomers().size())
                 .putAllCounters(counters.getCounts())
                 .putCounters("customers_read_ahead", store.getCacheCounts().readAheadCustomerCount())
                 .putCounters("record_cache_hits", store.getCacheCounts().hitCount())
@@ -128,12 +141,6 @@ final class OperatorCommands {
         for (Partition partition : partitions.getAll()) {
             partition.addStatus(status, localShard.getRegion());
         }
-        return status.build();
-    }
-
-    private boolean leadsOwningGroup(QuarantinedCustomer customer) {
-        Partition partition = partitions.find(Quarantine.getDigest(customer));
-        return partition != null
-                && partition.getGroups().get(customer.getHome()).getLeader() != null;
+        return status;
     }
 }

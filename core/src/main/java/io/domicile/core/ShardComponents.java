@@ -150,7 +150,7 @@ final class ShardComponents {
         logRetention = new LogRetention(settings, counters, store, partitions);
         heartbeats = createHeartbeats(network, callbacks);
         checkpointer = createCheckpointer();
-        purger = new Purger(clock, counters, log, store, checkpointer);
+        purger = new Purger(clock, counters, loopScheduler, log, store, checkpointer);
         GroupFactory groupFactory = new GroupFactory(
                 localShard, settings, clock, counters, health, durability, partitions, callbacks, loopScheduler);
         lifecycle = new ReplicaLifecycle(
@@ -218,7 +218,16 @@ final class ShardComponents {
                 new LostHolders(localShard, incarnations),
                 recovery::receiveBorderMessage);
         operatorCommands = new OperatorCommands(
-                localShard, counters, health, store, partitions, customers, holders, recovery, moveDriver);
+                localShard,
+                counters,
+                loopScheduler,
+                health,
+                store,
+                partitions,
+                customers,
+                holders,
+                recovery,
+                moveDriver);
         readIndexes = new ReadIndexes(heartbeats);
         requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
@@ -320,7 +329,8 @@ final class ShardComponents {
                 customers,
                 catchUp,
                 border);
-        return new RecoveryCoordinator(context, session, lifecycle, witnesses, placementFeed::revokeLeases);
+        return new RecoveryCoordinator(
+                context, loopScheduler, session, lifecycle, witnesses, placementFeed::revokeLeases);
     }
 
     private RequestHandler createRequestHandler(Router router, RandomGenerator random) {

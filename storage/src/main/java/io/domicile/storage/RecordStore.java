@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -244,8 +245,8 @@ public interface RecordStore extends AutoCloseable {
     /** Lists at most {@code limit} customers from {@code first} to {@code last} inclusive, in digest order. */
     List<IndexEntry> listCustomers(Digest first, Digest last, int limit);
 
-    /** Lists the customers whose header has {@code has_unfinished_moves}, in digest order. */
-    List<Digest> listCustomersWithUnfinishedMoves();
+    /** Returns the customers whose header has {@code has_unfinished_moves}. The set is valid until the next change. */
+    NavigableSet<Digest> getCustomersWithUnfinishedMoves();
 
     /** Returns the customers whose header has a quarantine mark, without I/O. The map is valid until the next change. */
     NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers();

@@ -86,7 +86,8 @@ public interface WriteAheadLog extends AutoCloseable {
 
     /**
      * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their
-     * owner's in {@code generations}. It covers truncated records too. The caller keeps calling {@link #flush}.
+     * owner's in {@code generations}. It covers truncated records too. The caller no longer changes that map, and keeps
+     * calling {@link #flush}.
      *
      * @param onPartlyErased receives the owners of many records that remain, once all others of this call are erased. It
      *     runs before {@code onErased}, and the next erasure may start from then on.

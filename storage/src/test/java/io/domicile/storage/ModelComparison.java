@@ -259,7 +259,7 @@ final class ModelComparison {
         assertThat(store.listCustomers(first, last, limit)).isEqualTo(model.listCustomers(first, last, limit));
         assertThat(store.getCustomerCount()).isEqualTo(model.getCustomerCount());
         assertThat(store.getQuarantinedCustomers()).isEqualTo(model.getQuarantinedCustomers());
-        assertThat(store.listCustomersWithUnfinishedMoves()).isEqualTo(model.listCustomersWithUnfinishedMoves());
+        assertThat(store.getCustomersWithUnfinishedMoves()).isEqualTo(model.getCustomersWithUnfinishedMoves());
         assertThat(store.listCustomersWithWork(first, Digest.MAX))
                 .isEqualTo(model.listCustomersWithWork(first, Digest.MAX));
     }

@@ -17,11 +17,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The simplest store that meets the contract, all in memory. It never drops an expired record. */
@@ -320,10 +323,10 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public List<Digest> listCustomersWithUnfinishedMoves() {
+    public NavigableSet<Digest> getCustomersWithUnfinishedMoves() {
         return customers.keySet().stream()
                 .filter(digest -> customers.get(digest).header.getHasUnfinishedMoves())
-                .toList();
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     @Override

@@ -19,7 +19,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the customers of a digest range from the applied state, for one step of the loop. It bypasses the record cache. */
@@ -62,7 +61,9 @@ final class ListReader {
         int visitedCount = 0;
         Digest next = first;
         for (int batchIndex = 0; batchIndex < MAX_BATCH_COUNT; batchIndex++) {
-            List<Digest> batch = request.getQuarantinedOnly() ? listMarkedDigests(next, last) : listDigests(next, last);
+            List<Digest> batch = request.getQuarantinedOnly()
+                    ? customers.listMarkedCustomers(next, last, BATCH_CUSTOMER_COUNT)
+                    : listDigests(next, last);
             store.prefetchHeaders(LongArrayList.toList(batch.stream().mapToLong(Digest::high)));
             if (!loader.test(() -> tryReads(batch, request))) {
                 return visitedCount == 0 ? Outcome.LOADING : Outcome.LISTED;
@@ -86,18 +87,6 @@ final class ListReader {
             next = batch.getLast().getSuccessor();
         }
         return Outcome.LISTED;
-    }
-
-    /** Unlike {@code QuarantineIndex}, it includes damage whose repair is undecided, which a complete list must wait for. */
-    private List<Digest> listMarkedDigests(Digest first, Digest last) {
-        return Stream.concat(
-                        store.getQuarantinedCustomers().subMap(first, true, last, true).keySet().stream()
-                                .limit(BATCH_CUSTOMER_COUNT),
-                        store.listDamagedCustomers(first, last, BATCH_CUSTOMER_COUNT).stream())
-                .sorted()
-                .distinct()
-                .limit(BATCH_CUSTOMER_COUNT)
-                .toList();
     }
 
     private List<Digest> listDigests(Digest first, Digest last) {

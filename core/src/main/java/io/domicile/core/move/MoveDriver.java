@@ -36,15 +36,15 @@ import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.DamagedCustomerException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +66,7 @@ public final class MoveDriver {
     private static final int ANNOUNCEMENT_PAGE_SIZE = 256;
 
     private final class Progress {
+        final long number = progressCount++;
         final LoopScheduler.Task task;
         final Map<Integer, Settlement> settlements = new HashMap<>();
         final ErasureAnnouncement announcement = new ErasureAnnouncement(clock, border);
@@ -76,13 +77,12 @@ public final class MoveDriver {
         @Nullable
         Transfer transfer;
 
-        boolean isOnlyAnnouncing;
-
         /** The destination has refused to resume the previous stream. */
         boolean needsFullCopy;
 
         Progress(Digest digest) {
             task = scheduler.createTask(WorkClass.MOVE, () -> runStep(digest, this));
+            movingCustomers.put(number, digest);
         }
     }
 
@@ -98,14 +98,21 @@ public final class MoveDriver {
     private final Border border;
     private final Eraser eraser;
     private final Supplier<Settlement> settlementFactory;
-    private final Map<Digest, Progress> progressByCustomer = new LinkedHashMap<>();
+    private final Map<Digest, Progress> progressByCustomer = new TreeMap<>();
+
+    /** The keys of {@link #progressByCustomer}, without those that only announce an erasure. */
+    private final NavigableMap<Long, Digest> movingCustomers = new TreeMap<>();
+
     private final HeaderView header = new HeaderView();
     private final ProtoWriter batch = new ProtoWriter();
     private final Map<String, TransferSlots> slotsByDestination = new LinkedHashMap<>();
     private final TransferLimit transferLimit;
-    private final Set<Integer> partitionsToResume = new HashSet<>();
-    private final ArrayDeque<Digest> customersToResume = new ArrayDeque<>();
+
+    /** By partition: the digest from which it may have unfinished moves that are not resumed. */
+    private final SequencedMap<Integer, Digest> resumeCursors = new LinkedHashMap<>();
+
     private final LoopScheduler.Task resumeTask;
+    private long progressCount;
     private int streamCount;
     private boolean hasDeferredAnnouncements;
     private long nextAnnouncementPageMillis;
@@ -183,21 +190,18 @@ public final class MoveDriver {
 
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
     public void resume(Partition partition) {
-        partitionsToResume.add(partition.getIndex());
+        resumeCursors.put(partition.getIndex(), localShard.getTopology().getFirstDigest(partition.getIndex()));
         resumeTask.wakeTask();
     }
 
     /** Resumes one customer per step, because its header may have to be read from the disk. */
     private boolean resumeNextCustomer() {
-        if (customersToResume.isEmpty()) {
-            customers.getStore().listCustomersWithUnfinishedMoves().stream()
-                    .filter(digest ->
-                            partitionsToResume.contains(localShard.getTopology().getPartition(digest)))
-                    .forEach(customersToResume::add);
-            partitionsToResume.clear();
-        }
-        Digest digest = customersToResume.poll();
-        if (digest != null) {
+        Map.Entry<Integer, Digest> cursor = resumeCursors.pollFirstEntry();
+        Digest digest = customers.getStore().getCustomersWithUnfinishedMoves().ceiling(cursor.getValue());
+        if (digest != null && localShard.getTopology().getPartition(digest) == cursor.getKey()) {
+            if (!digest.equals(Digest.MAX)) {
+                resumeCursors.put(cursor.getKey(), digest.getSuccessor());
+            }
             Progress progress = progressByCustomer.get(digest);
             Leader leader = findLeader(digest);
             if (ErasureAnnouncement.isOnlyStep(header.getPlacement())) {
@@ -206,7 +210,7 @@ public final class MoveDriver {
                 wakeCustomer(digest);
             }
         }
-        return !customersToResume.isEmpty() || !partitionsToResume.isEmpty();
+        return !resumeCursors.isEmpty();
     }
 
     /** Notes the incarnation of another jurisdiction. A new one may have lost acknowledged chunks, so copies start again. */
@@ -286,23 +290,19 @@ public final class MoveDriver {
         return status.build();
     }
 
-    public int countMovingCustomers() {
-        return (int) progressByCustomer.values().stream()
-                .filter(progress -> !progress.isOnlyAnnouncing)
-                .count();
+    /** Returns the customers whose moves this shard drives, by a number that rises with the time at which it began to. */
+    public NavigableMap<Long, Digest> getMovingCustomers() {
+        return Collections.unmodifiableNavigableMap(movingCustomers);
     }
 
-    public List<MoveStatus> listUnfinishedMoves() {
-        List<MoveStatus> moves = new ArrayList<>();
-        for (Digest digest : progressByCustomer.keySet()) {
-            OwnedCustomer customer = moves.size() < Limits.MAX_LISTED_MOVES ? router.tryAcquire(digest) : null;
-            if (customer != null) {
-                customer.getPlacement().getMovesList().stream()
+    public List<MoveStatus> listUnfinishedMoves(Digest digest) {
+        OwnedCustomer customer = router.tryAcquire(digest);
+        return customer == null
+                ? List.of()
+                : customer.getPlacement().getMovesList().stream()
                         .filter(move -> !move.getInbound() && !Moves.isFinished(move))
-                        .forEach(move -> moves.add(describe(customer, move)));
-            }
-        }
-        return moves;
+                        .map(move -> describe(customer, move))
+                        .toList();
     }
 
     public void tick() {
@@ -324,13 +324,14 @@ public final class MoveDriver {
         }
         Digest first = announcementCursor;
         if (first != null) {
-            List<Digest> page = customers.getStore().listCustomersWithUnfinishedMoves().stream()
-                    .filter(digest -> digest.compareTo(first) >= 0 && !progressByCustomer.containsKey(digest))
+            List<Digest> page = customers.getStore().getCustomersWithUnfinishedMoves().tailSet(first).stream()
                     .limit(ANNOUNCEMENT_PAGE_SIZE)
                     .toList();
             announcementCursor =
                     page.size() < ANNOUNCEMENT_PAGE_SIZE ? null : page.getLast().getSuccessor();
-            page.forEach(this::wakeCustomer);
+            page.stream()
+                    .filter(digest -> !progressByCustomer.containsKey(digest))
+                    .forEach(this::wakeCustomer);
         }
     }
 
@@ -363,14 +364,16 @@ public final class MoveDriver {
                 slots.removeFromQueue(digest);
             }
         });
-        progress.isOnlyAnnouncing = ErasureAnnouncement.isOnlyStep(header.getPlacement());
-        boolean defersAnnouncement = progress.isOnlyAnnouncing && progress.announcement.hasTimedOut();
+        boolean isOnlyAnnouncing = ErasureAnnouncement.isOnlyStep(header.getPlacement());
+        movingCustomers.compute(progress.number, (_, _) -> isOnlyAnnouncing ? null : digest);
+        boolean defersAnnouncement = isOnlyAnnouncing && progress.announcement.hasTimedOut();
         hasDeferredAnnouncements |= defersAnnouncement;
         if (leader == null || !header.hasUnfinishedMoves() || defersAnnouncement) {
             closeTransfer(progress);
             // A further step of this task would run a second transfer beside that of the customer's next task.
             progress.task.cancelTask();
             progressByCustomer.remove(digest, progress);
+            movingCustomers.remove(progress.number);
             return false;
         }
         if (!leader.equals(progress.leader)) {

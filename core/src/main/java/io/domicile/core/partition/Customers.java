@@ -165,10 +165,20 @@ public final class Customers {
         return damages.size();
     }
 
-    public List<Digest> listUnrepairableCustomers() {
-        return damages.entrySet().stream()
-                .filter(entry -> entry.getValue().isUnrepairable())
-                .map(Map.Entry::getKey)
+    public boolean isUnrepairable(Digest digest) {
+        Damage damage = damages.get(digest);
+        return damage != null && damage.isUnrepairable();
+    }
+
+    /** Lists at most {@code limit} quarantined or damaged customers from {@code first} to {@code last} inclusive, in digest order. */
+    public List<Digest> listMarkedCustomers(Digest first, Digest last, int limit) {
+        return Stream.concat(
+                        store.getQuarantinedCustomers().subMap(first, true, last, true).keySet().stream()
+                                .limit(limit),
+                        store.listDamagedCustomers(first, last, limit).stream())
+                .sorted()
+                .distinct()
+                .limit(limit)
                 .toList();
     }
 

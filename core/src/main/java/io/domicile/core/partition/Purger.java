@@ -2,6 +2,8 @@ package io.domicile.core.partition;
 
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -11,7 +13,6 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import java.util.Set;
  */
 public final class Purger {
     private static final int MAX_RAISED_GENERATIONS = 10_000;
+    private static final int STEP_OWNER_COUNT = 64;
 
     private record Waiter(Digest digest, Runnable onErased) {}
 
@@ -47,7 +49,6 @@ public final class Purger {
     private final WriteAheadLog log;
     private final RecordStore store;
     private final Checkpointer checkpointer;
-    private final long replayDeadlineMillis;
 
     /** In the order of their start. */
     private final ArrayDeque<Purge> incompletePurges = new ArrayDeque<>();
@@ -55,7 +56,9 @@ public final class Purger {
     private Purge nextPurge = new Purge();
 
     /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
-    private List<ContentsOwner> unknownOwners = List.of();
+    private final ArrayList<ContentsOwner> unknownOwners = new ArrayList<>();
+
+    private boolean hasOrphanedContents;
 
     /** The owners of the log's contents cannot be compared with their tombstones, so the first purge erases it all. */
     private boolean needsCheckpoint;
@@ -68,17 +71,31 @@ public final class Purger {
     private long nextPurgeMillis;
 
     public Purger(
-            LocalClock clock, Counters counters, WriteAheadLog log, RecordStore store, Checkpointer checkpointer) {
+            LocalClock clock,
+            Counters counters,
+            LoopScheduler scheduler,
+            WriteAheadLog log,
+            RecordStore store,
+            Checkpointer checkpointer) {
         this.clock = clock;
         this.counters = counters;
         this.log = log;
         this.store = store;
         this.checkpointer = checkpointer;
-        replayDeadlineMillis = clock.getNowMillis() + Checkpointer.MAX_REPLAY_WAIT_MILLIS;
+
         Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
         needsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
         if (!needsCheckpoint) {
-            unknownOwners = matchOwners(owners.orElseThrow());
+            for (ContentsOwner owner : owners.orElseThrow()) {
+                if (!tryMatchOwner(owner)) {
+                    unknownOwners.add(owner);
+                }
+            }
+        }
+        if (!unknownOwners.isEmpty()) {
+            scheduler
+                    .createTask(WorkClass.STORE_MAINTENANCE, this::matchNextOwners)
+                    .wakeTaskAt(clock.getNowMillis() + Checkpointer.MAX_REPLAY_WAIT_MILLIS);
         }
     }
 
@@ -128,32 +145,36 @@ public final class Purger {
     }
 
     public void tick() {
-        if (!unknownOwners.isEmpty() && clock.getNowMillis() >= replayDeadlineMillis) {
-            // No replayed entry has introduced these owners, so a crash may have interrupted a full purge.
-            if (!matchOwners(unknownOwners).isEmpty()) {
-                requestFullPurge(() -> {});
-            }
-            unknownOwners = List.of();
-        }
         if (requested && !running && clock.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
     }
 
-    /** Adds the owners that a tombstone covers to the next purge, and returns the others unless they are present. */
-    private List<ContentsOwner> matchOwners(Collection<ContentsOwner> owners) {
-        List<ContentsOwner> unmatchedOwners = new ArrayList<>();
-        for (ContentsOwner owner : owners) {
-            CustomerHeader header = store.getHeader(owner.digest());
-            if (header != null && header.getGeneration() > owner.generation()) {
-                noteGeneration(owner.digest(), header.getGeneration());
-            } else if (header == null
-                    || header.getGeneration() < owner.generation()
-                    || header.getPlacement().getResidence() == Residence.RESIDENCE_ABSENT) {
-                unmatchedOwners.add(owner);
-            }
+    private boolean matchNextOwners() {
+        for (int count = 0; count < STEP_OWNER_COUNT && !unknownOwners.isEmpty(); count++) {
+            hasOrphanedContents |= !tryMatchOwner(unknownOwners.removeLast());
         }
-        return unmatchedOwners;
+        if (!unknownOwners.isEmpty()) {
+            return true;
+        }
+        unknownOwners.trimToSize();
+        if (hasOrphanedContents) {
+            // No replayed entry has introduced their owner, so a crash may have interrupted a full purge.
+            requestFullPurge(() -> {});
+        }
+        return false;
+    }
+
+    /** Returns whether {@code owner} is present, or covered by a tombstone. It adds the latter to the next purge. */
+    private boolean tryMatchOwner(ContentsOwner owner) {
+        CustomerHeader header = store.getHeader(owner.digest());
+        if (header != null && header.getGeneration() > owner.generation()) {
+            noteGeneration(owner.digest(), header.getGeneration());
+            return true;
+        }
+        return header != null
+                && header.getGeneration() == owner.generation()
+                && header.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT;
     }
 
     private void startPurge() {

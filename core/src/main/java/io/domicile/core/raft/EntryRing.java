@@ -17,6 +17,12 @@ final class EntryRing {
     private static final int MIN_BUCKET_COUNT = 16;
     private static final int MAX_ENTRIES_PER_BUCKET = 16;
 
+    /** A split and a truncation visit every bucket. A backlog of 5 M entries then has chains of about 150. */
+    private static final int MAX_BUCKET_COUNT = 1 << 15;
+
+    /** Shrinking the buckets visits every entry, so it waits until this few remain. */
+    private static final int MAX_RELINKED_ENTRY_COUNT = 1_024;
+
     // The offsets of the fields in a row. END_OFFSET is the total size, as appended, of this and all earlier entries.
     private static final int TERM = 0;
     private static final int END_OFFSET = 8;
@@ -68,7 +74,8 @@ final class EntryRing {
     }
 
     void appendEntry(LogEntry entry) {
-        if (lastIndex - baseIndex > (long) MAX_ENTRIES_PER_BUCKET * lastIndexesByBucket.length) {
+        if (lastIndex - baseIndex > (long) MAX_ENTRIES_PER_BUCKET * lastIndexesByBucket.length
+                && lastIndexesByBucket.length < MAX_BUCKET_COUNT) {
             splitBuckets();
         }
         int sizeBytes = entry.getSizeBytes();
@@ -148,7 +155,7 @@ final class EntryRing {
         }
         boolean isSparse = lastIndexesByBucket.length > Math.max(MIN_BUCKET_COUNT, 4 * (lastIndex - baseIndex));
         baseIndex = index;
-        if (isSparse) {
+        if (isSparse && lastIndex - baseIndex <= MAX_RELINKED_ENTRY_COUNT) {
             rebuildBuckets(Math.max(MIN_BUCKET_COUNT, (int) Long.highestOneBit(lastIndex - baseIndex)));
         }
     }

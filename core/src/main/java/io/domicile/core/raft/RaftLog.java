@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}. Committed ones are never replaced. */
@@ -113,17 +114,9 @@ final class RaftLog implements EntryReader {
 
     /** Returns the lowest index from {@code fromIndex} on that is at most {@code maxBytes} before {@code throughIndex}. */
     long findFirstIndexWithin(long fromIndex, long throughIndex, long maxBytes) {
-        long low = fromIndex;
-        long high = countBytes(fromIndex, throughIndex) <= maxBytes ? fromIndex : throughIndex;
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            if (countBytes(middle, throughIndex) > maxBytes) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return countBytes(fromIndex, throughIndex) <= maxBytes
+                ? fromIndex
+                : findFirstIndex(fromIndex, throughIndex, index -> countBytes(index, throughIndex) <= maxBytes);
     }
 
     void append(LogEntry entry) {
@@ -203,7 +196,8 @@ final class RaftLog implements EntryReader {
             base.getTermEndsList().forEach(end -> endIndexesByTerm.put(end.getTerm(), end.getIndex()));
             // A committed entry follows all that the leader of its term wrote before it.
             while (index > commitIndex && index > endIndexesByTerm.getOrDefault(getTerm(index), 0L)) {
-                index--;
+                long term = getTerm(index);
+                index = Math.max(endIndexesByTerm.getOrDefault(term, 0L), findLastIndex(term - 1));
             }
         }
         return Math.max(index, commitIndex);
@@ -211,14 +205,35 @@ final class RaftLog implements EntryReader {
 
     private void forEachTermEnd(long endIndex, Consumer<TermEnd> visitor) {
         long endTerm = getTerm(endIndex);
-        for (long index = getBaseIndex(); getTerm(index) != endTerm; index++) {
-            if (getTerm(index) > 0 && getTerm(index) != getTerm(index + 1)) {
-                visitor.accept(TermEnd.newBuilder()
-                        .setTerm(getTerm(index))
-                        .setIndex(index)
-                        .build());
+        long term = baseTerm;
+        while (term < endTerm) {
+            long index = findLastIndex(term);
+            if (term > 0) {
+                visitor.accept(
+                        TermEnd.newBuilder().setTerm(term).setIndex(index).build());
+            }
+            term = getTerm(index + 1);
+        }
+    }
+
+    /** Returns the last index whose term is at most {@code maxTerm}, or else the base index. */
+    private long findLastIndex(long maxTerm) {
+        return findFirstIndex(getBaseIndex() + 1, getLastIndex() + 1, index -> getTerm(index) > maxTerm) - 1;
+    }
+
+    /** Returns the lowest index from {@code fromIndex} on that meets a monotonic condition, or else {@code toIndex}. */
+    private static long findFirstIndex(long fromIndex, long toIndex, LongPredicate condition) {
+        long low = fromIndex;
+        long high = toIndex;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (condition.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
             }
         }
+        return low;
     }
 
     long getOwnerKey(long index) {

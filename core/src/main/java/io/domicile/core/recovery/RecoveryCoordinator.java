@@ -13,7 +13,9 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.RecoveryIdentity;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -29,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -51,6 +54,8 @@ public final class RecoveryCoordinator {
     private final Runnable onJoin;
     private final PlanExecutor planExecutor;
     private final InventoryResponder responder;
+    private final LoopScheduler.Task reconciliationTask;
+    private final SequencedSet<RaftGroup> dueGroups = new LinkedHashSet<>();
     private final WriteTimeRecorder writeTimeRecorder;
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final MarkedCustomers markedCustomers;
@@ -75,6 +80,7 @@ public final class RecoveryCoordinator {
 
     public RecoveryCoordinator(
             RecoveryContext context,
+            LoopScheduler scheduler,
             Session session,
             ReplicaLifecycle lifecycle,
             Witnesses witnesses,
@@ -87,6 +93,7 @@ public final class RecoveryCoordinator {
         this.session = session;
         partitions = context.partitions();
         border = context.border();
+        reconciliationTask = scheduler.createTask(WorkClass.QUORUM_RECOVERY, this::advanceNextReconciliation);
         markedCustomers = new MarkedCustomers(localShard);
         writeTimeRecorder = new WriteTimeRecorder(context);
         planExecutor = new PlanExecutor(context, lifecycle);
@@ -235,16 +242,26 @@ public final class RecoveryCoordinator {
                 if (leader != null && group.getMembership().getReconciling()) {
                     leaders.add(leader);
 
-                    reconciliations
-                            .computeIfAbsent(
-                                    leader,
-                                    _ -> new Reconciliation(
-                                            context, finishedAttempts, markedCustomers, partition, group, leader))
-                            .advance(erasures);
+                    reconciliations.computeIfAbsent(
+                            leader,
+                            _ -> new Reconciliation(
+                                    context, finishedAttempts, markedCustomers, partition, group, leader));
+                    dueGroups.add(group);
+                    reconciliationTask.wakeTask();
                 }
             }
         }
         reconciliations.keySet().retainAll(leaders);
+    }
+
+    /** The pages of all groups become complete at about the same time, so each group has its own step. */
+    private boolean advanceNextReconciliation() {
+        RaftGroup group = dueGroups.removeFirst();
+        Reconciliation reconciliation = reconciliations.get(group.getLeader());
+        if (reconciliation != null && group.getMembership().getReconciling() && session.isSettled()) {
+            reconciliation.advance(erasures);
+        }
+        return !dueGroups.isEmpty();
     }
 
     public void advancePlans() {
@@ -317,10 +334,7 @@ public final class RecoveryCoordinator {
 
     /** Returns whether the shard has a customer or a log entry. */
     public boolean hasData() {
-        return !context.customers()
-                        .getStore()
-                        .listCustomers(Digest.MIN, Digest.MAX, 1)
-                        .isEmpty()
+        return context.customers().getStore().getCustomerCount() > 0
                 || partitions.getGroups().stream().anyMatch(group -> group.getLastIndex() > 0);
     }
 

@@ -34,12 +34,25 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a client's request, and gets it to the customer's accepting home or tells the client where that is. */
 public final class RequestHandler {
+    /** Answers a request that addresses the shard, during the call or later. */
+    @FunctionalInterface
+    public interface ShardCommands {
+        void execute(Request request, Role role, Consumer<Response.Builder> responder);
+    }
+
+    private static final Set<Request.CommandCase> SHARD_COMMANDS = EnumSet.of(
+            Request.CommandCase.GET_SHARD_STATUS,
+            Request.CommandCase.RETIRE_DISK,
+            Request.CommandCase.FORCE_REBUILD,
+            Request.CommandCase.GET_TOPOLOGY);
     private static final long ISOLATION_MILLIS = 1_500;
 
     /** A leader that has been silent for longer is probably dead, so a request waits for its successor instead. */
@@ -69,7 +82,7 @@ public final class RequestHandler {
     private final HotCustomers hotCustomers;
     private final PlacementFeed placementFeed;
     private final CustomerLister lister;
-    private final BiFunction<Request, Role, Response.Builder> operatorCommands;
+    private final ShardCommands operatorCommands;
     private final ResponseWriter responses;
     private final Slice[] jurisdictionNames;
     private final RequestView queuedRequest = new RequestView();
@@ -91,7 +104,7 @@ public final class RequestHandler {
             HotCustomers hotCustomers,
             PlacementFeed placementFeed,
             CustomerLister lister,
-            BiFunction<Request, Role, Response.Builder> operatorCommands) {
+            ShardCommands operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
         this.session = session;
@@ -121,10 +134,9 @@ public final class RequestHandler {
         counters.count(Counter.REQUESTS);
         Response.Builder answer = findShardAnswer(request, role);
         if (answer != null) {
-            if (answer.hasShardStatus()) {
-                responder.addHostState(answer.getShardStatusBuilder());
-            }
             responses.sendResponse(responder, request.getCallId(), answer);
+        } else if (SHARD_COMMANDS.contains(request.getCommandCase())) {
+            executeShardCommand(request.toMessage(), role, responder);
         } else if (request.getCommandCase() == Request.CommandCase.LIST_CUSTOMERS) {
             lister.receiveRequest(
                     request.toMessage(),
@@ -203,7 +215,16 @@ public final class RequestHandler {
         responses.sendResponse(responder, request.getCallId());
     }
 
-    /** Returns the answer to a request that is refused or addresses the shard, or null. */
+    private void executeShardCommand(Request request, Role role, Responder responder) {
+        operatorCommands.execute(request, role, answer -> {
+            if (answer.hasShardStatus()) {
+                responder.addHostState(answer.getShardStatusBuilder());
+            }
+            responses.sendResponse(responder, request.getCallId(), answer);
+        });
+    }
+
+    /** Returns the answer to a request that is refused or renews a lease, or null. */
     private Response.@Nullable Builder findShardAnswer(RequestView request, Role role) {
         Permission permission =
                 Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog(), request.isWrite());
@@ -216,9 +237,8 @@ public final class RequestHandler {
                 Response.newBuilder()
                         .setLeaseRenewal(
                                 placementFeed.renewLease(request.toMessage().getRenewLease()));
-            case GET_SHARD_STATUS, RETIRE_DISK, FORCE_REBUILD, GET_TOPOLOGY ->
-                operatorCommands.apply(request.toMessage(), role);
-            default -> validate(request);
+
+            default -> SHARD_COMMANDS.contains(request.getCommandCase()) ? null : validate(request);
         };
     }
 

@@ -50,6 +50,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -378,8 +379,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public List<Digest> listCustomersWithUnfinishedMoves() {
-        return headerCache.listCustomersWithUnfinishedMoves();
+    public NavigableSet<Digest> getCustomersWithUnfinishedMoves() {
+        return headerCache.getCustomersWithUnfinishedMoves();
     }
 
     @Override

@@ -44,6 +44,7 @@ final class ContentsEraser {
 
     /** Does the next step of an erasure of durable contents. */
     void continueErasure(Erasure erasure) {
+        erasure.beginStep();
         int workerCount = Math.min(1 + erasure.getOwnerCount() / OWNERS_PER_WORKER, MAX_WORKER_COUNT);
         List<Range> ranges = new ArrayList<>();
         long offset = findNextSegment(erasure.nextOffset);
@@ -61,7 +62,7 @@ final class ContentsEraser {
                                 block -> erasure.isSuperseded(
                                         new Digest(block.getDigestHigh(), block.getDigestLow()),
                                         block.getGeneration())));
-        erasure.nextOffset = offset;
+        erasure.endStep(offset);
     }
 
     /** Erases all contents of one stream in a durable range within one segment. */

@@ -19,6 +19,7 @@ final class Erasure {
     long nextOffset;
 
     private final Map<Digest, Integer> generations;
+    private final Map<Digest, Integer> deferredGenerations = new HashMap<>();
     private final int maxFragmentsPerOwner;
 
     /** Selects owners with all their generations, instead of {@link #generations}. */
@@ -28,10 +29,10 @@ final class Erasure {
 
     /** An owner of more than {@code maxFragmentsPerOwner} fragments is deferred: the erasure skips the rest of them. */
     Erasure(Map<Digest, Integer> generations, int maxFragmentsPerOwner) {
-        this.generations = new HashMap<>(generations);
+        this.generations = generations;
         this.maxFragmentsPerOwner = maxFragmentsPerOwner;
         ownerFilter = null;
-        generations.keySet().forEach(owner -> fragmentCountsByOwnerHash.put(hashOwner(owner), 0));
+
         nextOffset = generations.isEmpty() ? COMPLETE : 0;
     }
 
@@ -40,6 +41,24 @@ final class Erasure {
         generations = Map.of();
         maxFragmentsPerOwner = Integer.MAX_VALUE;
         ownerFilter = owner -> owner.compareTo(first) >= 0 && owner.compareTo(last) <= 0;
+    }
+
+    /** The first call visits every owner, so the shard's thread does not make it. */
+    void beginStep() {
+        if (fragmentCountsByOwnerHash.isEmpty()) {
+            generations.keySet().forEach(owner -> fragmentCountsByOwnerHash.put(hashOwner(owner), 0));
+        }
+    }
+
+    void endStep(long newNextOffset) {
+        nextOffset = newNextOffset;
+        if (isComplete()) {
+            generations.forEach((owner, generation) -> {
+                if (fragmentCountsByOwnerHash.get(hashOwner(owner)) > maxFragmentsPerOwner) {
+                    deferredGenerations.put(owner, generation);
+                }
+            });
+        }
     }
 
     int getOwnerCount() {
@@ -67,10 +86,9 @@ final class Erasure {
         return newGeneration != null && Integer.compareUnsigned(generation, newGeneration) < 0;
     }
 
-    Map<Digest, Integer> listDeferredGenerations() {
-        Map<Digest, Integer> deferred = new HashMap<>(generations);
-        deferred.keySet().removeIf(owner -> fragmentCountsByOwnerHash.get(hashOwner(owner)) <= maxFragmentsPerOwner);
-        return deferred;
+    /** It is empty until the erasure is complete. */
+    Map<Digest, Integer> getDeferredGenerations() {
+        return deferredGenerations;
     }
 
     private static long hashOwner(Digest owner) {

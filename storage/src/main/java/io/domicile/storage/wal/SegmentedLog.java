@@ -313,7 +313,7 @@ public final class SegmentedLog implements WriteAheadLog {
         }
         Erasure limited = new Erasure(generations, settings.getMaxUndeferredFragments());
         erasure = new ErasureRequest(limited, lastPosition, () -> {
-            Map<Digest, Integer> deferred = limited.listDeferredGenerations();
+            Map<Digest, Integer> deferred = limited.getDeferredGenerations();
             erasure = null;
             if (!deferred.isEmpty()) {
                 deferredErasures.addErasure(new Erasure(deferred, Integer.MAX_VALUE), deferred.keySet(), onErased);

@@ -15,6 +15,7 @@ import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -247,8 +248,8 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
     }
 
     @Override
-    public List<Digest> listCustomersWithUnfinishedMoves() {
-        return delegate.listCustomersWithUnfinishedMoves();
+    public NavigableSet<Digest> getCustomersWithUnfinishedMoves() {
+        return delegate.getCustomersWithUnfinishedMoves();
     }
 
     @Override

@@ -76,8 +76,8 @@ public final class HeaderCache {
         return List.copyOf(workByDigest.subMap(first, true, last, true).keySet());
     }
 
-    public List<Digest> listCustomersWithUnfinishedMoves() {
-        return List.copyOf(unfinishedMoves);
+    public NavigableSet<Digest> getCustomersWithUnfinishedMoves() {
+        return Collections.unmodifiableNavigableSet(unfinishedMoves);
     }
 
     /** Lists the customers in {@code range} that are quarantined, or have work or unfinished moves. */
