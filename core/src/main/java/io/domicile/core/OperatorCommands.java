@@ -6,9 +6,6 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
-import io.domicile.core.raft.Leader;
-import io.domicile.core.raft.Quorums;
-import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
@@ -19,15 +16,11 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
-import io.domicile.protocol.wire.Membership;
-import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.RecordStore;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that address the shard instead of a customer. */

@@ -48,6 +48,7 @@ final class Eraser {
     private static final int MAX_COPY_REQUESTS = 8;
     private static final long STATEMENT_RETENTION_MILLIS = 10_000;
     private static final int MAX_JOBS = 20_000;
+    private static final int MAX_STATEMENTS_PER_TICK = 64;
 
     private static final class Job {
         final ErasureRequest request;
@@ -141,7 +142,9 @@ final class Eraser {
         if (uncheckedJobCount > 0) {
             decisionCheckTask.wakeTask();
         }
-        while (isDue(purged.peek(), nowMillis)
+        int remainingCount = MAX_STATEMENTS_PER_TICK;
+        while (remainingCount-- > 0
+                && isDue(purged.peek(), nowMillis)
                 && !network.hasPendingMessages(
                         clock.getNowMillis() - (purged.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
             signStatement(purged.remove());

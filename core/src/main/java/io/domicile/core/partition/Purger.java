@@ -13,11 +13,11 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Schedules purges, which cost as much as the erased data. The store makes the tombstones durable and overwrites what
@@ -30,12 +30,13 @@ import java.util.Set;
 public final class Purger {
     private static final int MAX_RAISED_GENERATIONS = 10_000;
     private static final int STEP_OWNER_COUNT = 64;
+    private static final int STEP_WAITER_COUNT = 64;
 
     private record Waiter(Digest digest, Runnable onErased) {}
 
     private static final class Purge {
-        final Map<Digest, Integer> raisedGenerations = new HashMap<>();
-        final List<Waiter> customerWaiters = new ArrayList<>();
+        final Map<Digest, Integer> raisedGenerations = new TreeMap<>();
+        final ArrayDeque<Waiter> customerWaiters = new ArrayDeque<>();
 
         /** They wait until this purge and all earlier ones have erased their deferred customers too. */
         final List<Runnable> completionWaiters = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class Purger {
 
     private final LocalClock clock;
     private final Counters counters;
+    private final LoopScheduler scheduler;
     private final WriteAheadLog log;
     private final RecordStore store;
     private final Checkpointer checkpointer;
@@ -79,6 +81,7 @@ public final class Purger {
             Checkpointer checkpointer) {
         this.clock = clock;
         this.counters = counters;
+        this.scheduler = scheduler;
         this.log = log;
         this.store = store;
         this.checkpointer = checkpointer;
@@ -207,10 +210,20 @@ public final class Purger {
     private void notifyWaiters(Purge purge, Set<Digest> deferredByLog) {
         counters.count(Counter.LOG_ERASURES_DEFERRED, deferredByLog.size());
         running = false;
-        for (Waiter waiter : purge.customerWaiters) {
+        if (notifyNextWaiters(purge)) {
+            scheduler
+                    .createTask(WorkClass.STORE_MAINTENANCE, () -> notifyNextWaiters(purge))
+                    .wakeTask();
+        }
+    }
+
+    private boolean notifyNextWaiters(Purge purge) {
+        for (int count = 0; count < STEP_WAITER_COUNT && !purge.customerWaiters.isEmpty(); count++) {
+            Waiter waiter = purge.customerWaiters.remove();
             store.runAfterDeferredErasures(
                     waiter.digest, () -> log.runAfterDeferredErasures(waiter.digest, waiter.onErased));
         }
+        return !purge.customerWaiters.isEmpty();
     }
 
     private void countCompletion(Purge purge) {

@@ -28,6 +28,8 @@ public final class LoopScheduler {
     /** The share of a class at its debt limit. */
     static final double DEBT_LIMIT_SHARE = 0.5;
 
+    private static final int MAX_WOKEN_TASK_COUNT = 64;
+
     /** One unit of a task's work, which should take about 100 microseconds at most. */
     @FunctionalInterface
     public interface Step {
@@ -126,6 +128,7 @@ public final class LoopScheduler {
     private Consumer<String> stepListener = _ -> {};
     private long taskCount;
     private int readyCount;
+    private boolean mayHaveDueTimers;
     private int stepCostFactor;
     private long previousSliceNanos;
     private double virtualNanos;
@@ -173,12 +176,14 @@ public final class LoopScheduler {
         return readyCount > 0;
     }
 
-    /** Wakes the tasks whose timers have expired, the most overdue first. */
+    /** Wakes the tasks whose timers have expired, the most overdue first. If they are many, the next slices continue. */
     public void tick() {
         long nowMillis = clock.getNowMillis();
-        while (!timers.isEmpty() && timers.first().dueMillis <= nowMillis) {
+        int count = 0;
+        for (; count < MAX_WOKEN_TASK_COUNT && !timers.isEmpty() && timers.first().dueMillis <= nowMillis; count++) {
             timers.first().wakeTask();
         }
+        mayHaveDueTimers = count == MAX_WOKEN_TASK_COUNT;
     }
 
     /**
@@ -196,6 +201,9 @@ public final class LoopScheduler {
         }
         while (usedNanos < spareNanos && hasReadyTasks()) {
             usedNanos += runSpareStep();
+        }
+        if (mayHaveDueTimers) {
+            tick();
         }
         counters.count(Counter.BACKGROUND_NANOS, usedNanos);
         counters.count(Counter.BACKGROUND_SLICES_EXHAUSTED, hasReadyTasks() ? 1 : 0);

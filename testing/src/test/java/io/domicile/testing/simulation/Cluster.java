@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.protocol.Topology;
+import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ final class Cluster {
     final MapTracker maps;
     final MembershipChecker membershipChecker;
 
+    /** They apply to each node from its next start on. */
+    SegmentStoreSettings storeSettings;
+
     /** The nodes that have joined, and are neither removed nor destroyed. */
     final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -35,6 +39,7 @@ final class Cluster {
     Cluster(Environment environment, Scenario scenario, Monitor monitor) {
         this.environment = environment;
         this.scenario = scenario;
+        storeSettings = scenario.storeSettings();
         this.monitor = monitor;
         Topology topology = scenario.topology();
         maps = new MapTracker(environment, topology);

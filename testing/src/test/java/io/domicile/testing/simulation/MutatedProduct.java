@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,10 +39,12 @@ final class MutatedProduct extends ClassLoader {
     }
 
     private final Path classDirectory;
+    private final BiFunction<String, byte[], byte[]> transformer;
 
-    private MutatedProduct(Path classDirectory) {
+    private MutatedProduct(Path classDirectory, BiFunction<String, byte[], byte[]> transformer) {
         super(MutatedProduct.class.getClassLoader());
         this.classDirectory = classDirectory;
+        this.transformer = transformer;
     }
 
     /** Returns a {@link SeedRunner} of the product with {@code bug}. It needs {@code workDirectory} while it runs. */
@@ -51,14 +54,24 @@ final class MutatedProduct extends ClassLoader {
     }
 
     /** Returns an instance of {@code runnerClass} that uses the product with {@code edits}. */
-    @SuppressWarnings("unchecked") // The reloaded class is a LongFunction<String>, but not this loader's runnerClass.
     static LongFunction<String> createRunner(
             Class<? extends LongFunction<String>> runnerClass, List<PlantedBug.Edit> edits, Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        return createRunner(runnerClass, edits, workDirectory, (_, classFile) -> classFile);
+    }
+
+    /** {@code transformer} receives the name and the file of each reloaded class. */
+    @SuppressWarnings("unchecked") // The reloaded class is a LongFunction<String>, but not this loader's runnerClass.
+    static LongFunction<String> createRunner(
+            Class<? extends LongFunction<String>> runnerClass,
+            List<PlantedBug.Edit> edits,
+            Path workDirectory,
+            BiFunction<String, byte[], byte[]> transformer)
             throws IOException, ReflectiveOperationException {
         for (PlantedBug.Edit edit : edits) {
             compileEdit(edit, workDirectory);
         }
-        Constructor<?> constructor = new MutatedProduct(workDirectory)
+        Constructor<?> constructor = new MutatedProduct(workDirectory, transformer)
                 .loadClass(runnerClass.getName())
                 .getDeclaredConstructor();
         constructor.setAccessible(true);
@@ -83,7 +96,7 @@ final class MutatedProduct extends ClassLoader {
             if (input == null) {
                 throw new ClassNotFoundException(name);
             }
-            byte[] bytes = input.readAllBytes();
+            byte[] bytes = transformer.apply(name, input.readAllBytes());
             return defineClass(name, bytes, 0, bytes.length);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);

@@ -94,7 +94,7 @@ final class SimulatedShard implements Network {
         store = new ObservedStore(
                 SegmentStore.open(
                         openDirectory(getStoreDirectory(index)),
-                        cluster.scenario.storeSettings().withNativeBytes(node.storeNativeBytes),
+                        cluster.storeSettings.withNativeBytes(node.storeNativeBytes),
                         scheduler,
                         identity.untrusted()),
                 (digest, header) -> {
