@@ -133,7 +133,9 @@ final class ListingChecker {
                 entry == null
                         || (entry.getCustomerId().toStringUtf8().equals(customer.id())
                                 && (!wasResident || entry.getVersion() >= start.getVersion()))
-                        || entry.getQuarantineReasonsList().contains(QuarantineReason.QUARANTINE_REASON_DAMAGED),
+                        || (entry.getQuarantineReasonsCount() > 0
+                                && entry.getQuarantineReasonsList().getLast()
+                                        == QuarantineReason.QUARANTINE_REASON_DAMAGED),
                 Invariant.LISTING,
                 () -> customer + " is listed with another id, or a version below " + start.getVersion());
     }
