@@ -49,3 +49,9 @@ detached changes. The replicated index is an offset from the commit index. Sampl
 
 The slowest write took 1.3 to 2.1 s at the test's seven loads, and 1.8 and 1.9 s with another seed at 70 and 72%; the timeout is 4.5 s.
 Those drains took 205 to 426 s, and 1,110 and 918 s, since the writes and heartbeats leave almost no bandwidth.
+
+## Writes still fail at some schedules (open)
+
+`DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` failed at one of twelve loads when the index left the heap, passed at `b5ba9f28`, and fails two writes at `c6aa28d8`.
+In the trace of the first failure, the drained node's handover fails on the congested link, and another region leads for 11 s. One group is then handed over eight times
+in 3.5 s, and the draining node wins it back each time. The second failure was not traced. No fix was attempted, and the test is marked as expected to fail.

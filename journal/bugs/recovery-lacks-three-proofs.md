@@ -1,0 +1,14 @@
+# A recovery still decides three cases without proof (open)
+
+**Found by** the model that built [the quarantine](../quarantine.md). Another model reproduced all three, which the [README](../../README.md#known-issues) lists.
+
+**State.** [The patch](recovery-lacks-three-proofs.patch) has fixes and tests. With it, the scripted recovery tests and 100 seeds passed on an earlier commit.
+It conflicts with the bounded steps in `RecoveryCoordinator`, and there was no time to test the two together.
+
+`ForkedHistoryTest` skips the moves that show the second fault, because its seed 59 failed. That weakens the test, and must be undone with the fix.
+
+The patch needs these lines in the changelog:
+
+- A customer with `ambiguous_erasure` can be neither released nor restored. Import its export under an unused id, and erase it.
+- A move or an erasure is `done` only after a quarantined duplicate of the id is erased on every disk.
+- A recovery from copies that predate an erasure by 0.3.0 needs `--receipts` or `--audit-logs`. Without them, only recovery number 1 repeats the erasure.
