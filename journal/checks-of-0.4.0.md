@@ -65,3 +65,12 @@ unchanged, so a source that serves again is still found. The replicas' copies of
 The second model read the others' changes from `20b0fcc6` to `f6c18260`. No fault test or checker became weaker. Two unit tests follow
 changed behaviour: readiness no longer waits for the home groups, which `node check-restart` now checks, and `RequestHeadTest` no longer
 requires the refusal of a repeated `If-Match` or `If-None-Match` line.
+
+## Simulator campaigns
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `a2dbf644` | 1,001 to 4,000 | One [false alarm](bugs/recovery-applies-discarded-cutover.md) |
+| `ff635e11` | 4,001 to 9,000 | Three [listings that were answered twice](listing.md), and two [deferred cutovers that counted as losses](bugs/recovery-applies-discarded-cutover.md) |
+
+All six seeds pass on those commits with their fixes. Both campaigns precede the idle partitions and most bounded steps.

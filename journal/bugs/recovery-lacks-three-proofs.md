@@ -3,7 +3,8 @@
 **Found by** the model that built [the quarantine](../quarantine.md). Another model reproduced all three, which the [README](../../README.md#known-issues) lists.
 
 **State.** [The patch](recovery-lacks-three-proofs.patch) has fixes and tests. With it, the scripted recovery tests and 100 seeds passed on an earlier commit.
-It conflicts with the bounded steps in `RecoveryCoordinator`, and there was no time to test the two together.
+Its merge with the bounded steps in `RecoveryCoordinator` has not been compiled. The linters, `QuarantineIT` and the planted bugs of `ForkedHistoryTest` have not run
+with it, and its changes to existing fault tests have had no second check.
 
 `ForkedHistoryTest` skips the moves that show the second fault, because its seed 59 failed. That weakens the test, and must be undone with the fix.
 
