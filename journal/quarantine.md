@@ -27,9 +27,19 @@ scripted tests. `ForkedHistoryScenario` broke it in 3 of its first 60 seeds: the
 incarnation of the erased version, and only an equal one is proof. 160 seeds then showed no loss. This also made two rules unnecessary: reading
 the id's record, and dropping notices that looked superseded. It repeats more erasures too: those of customers who were created after a recovery.
 
-An erasure without an incarnation, from the operator's files or from release 0.3.0, still counts for records from before the first recovery. The
-alternative, to accept it only in recovery number 1, would quarantine every erased customer when jurisdictions are first restored together, since their
-numbers can differ.
+**"An erasure without an incarnation precedes the first recovery."** A receipt or a notice of release 0.3.0 can belong to a customer who was created
+after one, and both erased an earlier customer's records in `QuarantineRecoveryTest`. Accepting them only in recovery number 1 would quarantine every erased
+customer when jurisdictions are first restored together, since their numbers can differ. So that rule serves only the notices, and the operator's files
+have a better proof: an attempt below 1,000,000 was never raised. A raised attempt includes the time of its recovery, and proves no number.
+
+**"A release only removes the mark."** Another jurisdiction can keep the tombstone of the id. It answered `customer_not_found` and refused the chunks of
+every move (1 of 160 seeds). Replacing the tombstone would need a message that undoes an erasure. Refusing only if a tombstone exists is not decidable during
+concurrent recoveries, and an issuer that has only the notice denies the customer too. So `ambiguous_erasure` ends only by an erasure, and the records can
+continue under another id. That costs their idempotency keys. A restored tombstone now also yields to a `lost` home, which an operator can restore.
+
+**"A duplicate is another customer, so no receipt concerns it."** It can be the same customer's earlier stay, and `done` promises that no old copy remains.
+Asking every recovered jurisdiction would make all later erasures depend on it. Instead, the recovery has the home store the duplicate's jurisdiction before it
+marks the records, and only that customer's moves send retirement queries. The duplicate is erased as an aborted inbound move, so the reply waits for a node that is down.
 
 **"The random simulation reaches the quarantine."** Its operator decided 2 residents in 600 seeds with 201 disasters. It loses each jurisdiction at most
 once, and a fork needs two losses. It still finds needless quarantines.
@@ -40,7 +50,3 @@ trace of the arrival.
 **"The quarantine replaces most rules of the resolver."** It replaced the per-process lists and the dropping of notices. The other rules choose
 a home or finish a move, which an operator cannot do. Replacing ownership claims by a duplicate and a restore was rejected by reasoning: an export has no
 idempotency keys, and an unfinished move cannot get its receipt while its source keeps records.
-
-## Open
-
-A jurisdiction that keeps the tombstone of an id accepts no move of a customer who was released elsewhere (1 of 160 seeds). The move can be aborted.

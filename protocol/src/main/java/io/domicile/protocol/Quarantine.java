@@ -32,6 +32,15 @@ public final class Quarantine {
         return placement.getQuarantineReasonsList().contains(QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
     }
 
+    /** Records that {@code jurisdiction} keeps a duplicate. Returns false if {@code placement} names it already. */
+    public static boolean addDuplicateJurisdiction(Placement.Builder placement, String jurisdiction) {
+        boolean isNew = !placement.getDuplicateJurisdictionsList().contains(jurisdiction);
+        if (isNew) {
+            placement.addDuplicateJurisdictions(jurisdiction);
+        }
+        return isNew;
+    }
+
     public static QuarantinedCustomer describeCustomer(Digest digest, Placement placement) {
         Set<QuarantineReason> reasons = getReasons(placement);
         int undoneAttempt =

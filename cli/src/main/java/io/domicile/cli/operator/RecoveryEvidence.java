@@ -38,6 +38,7 @@ final class RecoveryEvidence {
     private final Set<Digest> foreignReceiptDigests = new HashSet<>();
     private final Map<Digest, Integer> newestAttemptsHere = new HashMap<>();
     private final Map<Digest, Integer> newestAttemptsAbroad = new HashMap<>();
+    private final Map<Digest, Integer> firstErasureAttempts = new HashMap<>();
     private final Set<String> foreignOrderIds = new HashSet<>();
 
     /** By the id of an order. Its result can be in another file. */
@@ -70,6 +71,7 @@ final class RecoveryEvidence {
             if (destination == null) {
                 (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
                         .add(moveId.digest());
+                firstErasureAttempts.merge(moveId.digest(), moveId.attempt(), Math::min);
             } else {
                 (destination.equals(jurisdiction) ? newestAttemptsHere : newestAttemptsAbroad)
                         .merge(moveId.digest(), moveId.attempt(), Math::max);
@@ -100,6 +102,19 @@ final class RecoveryEvidence {
         Set<Digest> digests = selectOrders(Set.of("accepted"), true);
         digests.addAll(foreignReceiptDigests);
         return digests;
+    }
+
+    /** Lists the move id of the first erasure of each of {@code digests}. Its attempt is 0 if no file states one. */
+    List<MoveId> listErasureIds(Set<Digest> digests) {
+        orderedDigests.forEach((id, digest) -> {
+            MoveId moveId = acceptedMovesByOrderId.get(id);
+            if (moveId != null) {
+                firstErasureAttempts.merge(digest, moveId.attempt(), Math::min);
+            }
+        });
+        return digests.stream()
+                .map(digest -> new MoveId(digest, firstErasureAttempts.getOrDefault(digest, 0)))
+                .toList();
     }
 
     /** Lists each customer's newest move, if it led abroad. An audited move may have finished, unless its abort is audited too. */

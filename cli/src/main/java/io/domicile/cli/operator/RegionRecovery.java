@@ -224,11 +224,10 @@ final class RegionRecovery {
                         .map(Topology.Jurisdiction::name)
                         .filter(name -> !name.equals(jurisdiction))
                         .toList(),
-                erased,
                 System.currentTimeMillis());
         procedure.setAttestation(attestation);
         procedure.addMovesAbroad(movesAbroad);
-        procedure.addForeignErasures(erasedAbroad);
+        procedure.addErasures(evidence.listErasureIds(erased), evidence.listErasureIds(erasedAbroad));
         procedure.addRevokedUsers(evidence.listRevokedUsers());
         List<ShardReport> finalReports = runProcedure(procedure, current.reports());
         return new Result(

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +54,22 @@ class RecoveryEvidenceTest {
         assertThat(evidence.listMovesAbroad()).containsExactly(MoveId.parse(departed + "-1"));
     }
 
+    @Test
+    void listsFirstAuditedAttemptOfEachErasure(@TempDir Path directory) throws IOException {
+        MoveId original = MoveId.parse("a".repeat(32) + "-2");
+        MoveId repeated = new MoveId(original.digest(), 1_000_001);
+        MoveId afterRecovery = MoveId.parse("b".repeat(32) + "-2000001");
+        RecoveryEvidence evidence = createEvidence();
+
+        evidence.readAuditLogs(Files.write(
+                directory.resolve("audit.jsonl"),
+                Stream.of(repeated, original, afterRecovery)
+                        .map(id -> formatAcceptedOrder("erase", id.toString(), ""))
+                        .toList()));
+
+        assertThat(evidence.listErasureIds(evidence.listErased())).containsExactlyInAnyOrder(original, afterRecovery);
+    }
+
     private static RecoveryEvidence createEvidence() {
         return new RecoveryEvidence(
                 new Console(InputStream.nullInputStream(), System.out, System.err),
@@ -63,9 +80,9 @@ class RecoveryEvidenceTest {
 
     private static String formatAcceptedOrder(String action, String moveId, String destination) {
         return """
-                {"format_version": 1, "id": "%1$s-%2$s", "order": {"action": "%1$s", "destination": "%3$s"}}
+                {"format_version": 1, "id": "%1$s-%2$s", "order": {"action": "%1$s", "destination": "%3$s", "customer_digest": "%4$s"}}
                 {"format_version": 1, "id": "%1$s-%2$s", "outcome": "accepted", "move_id": "%2$s"}
-                """.formatted(action, moveId, destination);
+                """.formatted(action, moveId, destination, MoveId.parse(moveId).digest());
     }
 
     private static Topology.Jurisdiction createJurisdiction(String name, int firstNodeId) {

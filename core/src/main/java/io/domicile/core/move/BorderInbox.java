@@ -270,6 +270,7 @@ public final class BorderInbox {
             }
             return message.hasErasureNotice()
                     || message.hasOwnershipClaim()
+                    || message.hasDuplicateNotice()
                     || message.getChunk().getData().getIndex() > 0;
         }
 
@@ -286,6 +287,7 @@ public final class BorderInbox {
                 case ERASURE_NOTICE -> destination.receiveErasureNotice(customer, message);
                 case OWNERSHIP_CLAIM -> destination.receiveOwnershipClaim(customer, message);
                 case ID_RESERVATION -> destination.receiveIdReservation(customer, message);
+                case DUPLICATE_NOTICE -> destination.receiveDuplicateNotice(customer, message);
                 case RETIREMENT_QUERY -> destination.receiveRetirementQuery(customer, message);
                 default -> locator.receiveQuery(customer, message);
             }

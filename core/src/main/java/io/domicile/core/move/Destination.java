@@ -97,8 +97,21 @@ final class Destination {
         }
     }
 
+    void receiveDuplicateNotice(OwnedCustomer customer, BorderMessage message) {
+        Placement.Builder placement = customer.getPlacement().toBuilder();
+        if (Quarantine.addDuplicateJurisdiction(placement, border.getJurisdiction(message.getOriginNodeId()))
+                && customer.admitsErasure()) {
+            Change.Builder change = customer.createChange();
+            change.getHeaderBuilder().setPlacement(placement);
+            customer.propose(change, Completion.IGNORE);
+        }
+    }
+
     void receiveRetirementQuery(OwnedCustomer customer, BorderMessage message) {
-        if (!lostHolders.hasLostHolders(customer.getPartition(), customer.getGroup())) {
+        Placement placement = customer.getPlacement();
+        boolean mayHoldDuplicate = Quarantine.isDuplicate(placement)
+                || placement.getMovesList().stream().anyMatch(move -> move.getInbound() && !Moves.isFinished(move));
+        if (!mayHoldDuplicate && !lostHolders.hasLostHolders(customer.getPartition(), customer.getGroup())) {
             border.sendReply(
                     message, BorderMessage.newBuilder().setRetirementReply(RetirementReply.getDefaultInstance()));
         }

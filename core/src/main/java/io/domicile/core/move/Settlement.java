@@ -41,6 +41,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +194,10 @@ final class Settlement {
         if (awaitsDestination(move)) {
             obstacles.add(move.getDestinationJurisdiction());
         }
-        listUnretiredJurisdictions(customer, move).forEach(name -> obstacles.add("lost disks of " + name));
+        List<String> duplicateJurisdictions = customer.getPlacement().getDuplicateJurisdictionsList();
+        listUnretiredJurisdictions(customer, move)
+                .forEach(name -> obstacles.add(
+                        (duplicateJurisdictions.contains(name) ? "duplicate in " : "lost disks of ") + name));
         listEarlierMoves(customer, move)
                 .forEach(attempt -> obstacles.add(new MoveId(customer.getDigest(), attempt).toString()));
         return obstacles;
@@ -250,7 +254,11 @@ final class Settlement {
         if (move.getState() != MoveState.MOVE_STATE_ERASING || move.hasReceipt()) {
             return List.of();
         }
-        return customer.getPlacement().getLostDiskJurisdictionsList().stream()
+        Placement placement = customer.getPlacement();
+        return Stream.concat(
+                        placement.getLostDiskJurisdictionsList().stream(),
+                        placement.getDuplicateJurisdictionsList().stream())
+                .distinct()
                 .filter(name -> !name.equals(move.getDestinationJurisdiction()) && !retiredJurisdictions.contains(name))
                 .toList();
     }
@@ -327,7 +335,11 @@ final class Settlement {
                     .setReceipt(receipt)
                     .setFinishedAtMillis(receiptSigner.getFinishedAtMillis());
         }
-        Placement.Builder placement = customer.getPlacement().toBuilder().clearLostDiskJurisdictions();
+        Placement.Builder placement =
+                customer.getPlacement().toBuilder().clearLostDiskJurisdictions().clearDuplicateJurisdictions();
+        customer.getPlacement().getDuplicateJurisdictionsList().stream()
+                .filter(name -> !retiredJurisdictions.contains(name))
+                .forEach(placement::addDuplicateJurisdictions);
         customer.getPlacement().getLostDiskJurisdictionsList().stream()
                 .filter(name -> !retiredJurisdictions.contains(name))
                 .forEach(placement::addLostDiskJurisdictions);

@@ -55,7 +55,7 @@ public final class AttestationCheck {
             return true;
         }
         List<RecoveryStatus> statuses =
-                reports.stream().map(report -> report.status().getRecovery()).toList();
+                reports.stream().map(Report::getRecovery).toList();
         // Until this run's first survey, the statuses have the answers to an earlier run.
         if (surveyCount > 0) {
             statuses.forEach(status -> unprovenJurisdictions.removeAll(status.getServingJurisdictionsList()));
@@ -108,7 +108,7 @@ public final class AttestationCheck {
     /** Returns whether each partition has a trusted replica whose trust does not stem from an unfinished recovery. */
     private static boolean hasIntactReplicas(Topology topology, List<Report> reports) {
         return reports.stream()
-                        .filter(report -> report.status().getRecovery().getPlansCount() == 0)
+                        .filter(report -> report.getRecovery().getPlansCount() == 0)
                         .flatMap(report -> report.status().getGroupsList().stream())
                         .filter(group -> !group.getRecovering() && !group.getReconciling())
                         .map(GroupStatus::getPartition)

@@ -93,14 +93,10 @@ final class CustomerResolver {
                         .anyMatch(move -> move.getAttempt() == attempt);
     }
 
-    /** Names the jurisdictions that are recovering too, whether or not they have a record of the customer. */
-    void setReconcilingJurisdictions(Set<String> jurisdictions) {
-        reconcilingJurisdictions = jurisdictions;
-    }
-
-    /** Names the jurisdictions that may have forgotten a move of the customer, and will not reconcile it again. */
-    void setRecoveredJurisdictions(Set<String> jurisdictions) {
-        recoveredJurisdictions = jurisdictions;
+    /** Names those that are recovering too, and those that may have forgotten a move and will not reconcile the customer again. */
+    void setOtherJurisdictions(Set<String> reconciling, Set<String> recovered) {
+        reconcilingJurisdictions = reconciling;
+        recoveredJurisdictions = recovered;
     }
 
     /** Without the proof of {@link RestoredCopy}, an erasure or a departure keeps the records. */
@@ -397,13 +393,10 @@ final class CustomerResolver {
 
     /** Without an unfinished inbound move, a source that has recovered has finished its move or has forgotten it. */
     private int findNewestSettledAttempt() {
-        return IntStream.concat(
-                        records.stream().mapToInt(record -> record.location().attempt()),
-                        placement.getMoveSourcesList().stream()
-                                .filter(source -> recoveredJurisdictions.contains(source.getJurisdiction()))
-                                .mapToInt(MoveSource::getAttempt))
-                .max()
-                .orElse(0);
+        return placement.getMoveSourcesList().stream()
+                .filter(source -> recoveredJurisdictions.contains(source.getJurisdiction()))
+                .mapToInt(MoveSource::getAttempt)
+                .reduce(ForeignRecord.findNewestAttempt(records, 0), Math::max);
     }
 
     /** Returns whether the source of an arrival is recovering from a state before it. It resumes only an unsettled move. */
@@ -449,9 +442,7 @@ final class CustomerResolver {
         Floors.forIncarnation(incarnation).raiseCounters(change.getHeaderBuilder(), placement, wallMillis);
         // An earlier recovery with a fast clock can have issued attempts above this floor.
         placement.setAttempt(records.stream()
-                .flatMapToInt(record -> IntStream.of(
-                        record.location().attempt(), record.summary().getGeneration()))
-                .map(attempt -> attempt + 1)
+                .mapToInt(record -> record.getHighestAttempt() + 1)
                 .reduce(placement.getAttempt(), Math::max));
         // A concurrent recovery can have a higher incarnation, and hints are ordered by their epochs.
         placement.setEpoch(records.stream()

@@ -10,6 +10,14 @@ import java.util.stream.IntStream;
 
 /** What another jurisdiction has committed about one customer. */
 record ForeignRecord(String jurisdiction, Location location, CustomerSummary summary) {
+    static int findNewestAttempt(List<ForeignRecord> records, int minAttempt) {
+        return records.stream().mapToInt(record -> record.location().attempt()).reduce(minAttempt, Math::max);
+    }
+
+    int getHighestAttempt() {
+        return Math.max(location.attempt(), summary.getGeneration());
+    }
+
     /** Lists the moves that started in this jurisdiction. */
     List<MoveSummary> listDepartures() {
         return summary.getMovesList().stream()
@@ -19,16 +27,12 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
 
     /** Returns the attempts by which the customer has arrived here. Attempt 0 is its creation. */
     IntStream streamArrivals() {
-        IntStream.Builder attempts = IntStream.builder();
-        listDepartures().forEach(move -> attempts.add(move.getArrivalAttempt()));
-        if (isResident()) {
-            attempts.add(summary.getGeneration());
-        }
-        // The records of this arrival were lost, but a later move or erasure still waits for its source.
-        if (summary.getArrivalAttempt() > 0) {
-            attempts.add(summary.getArrivalAttempt());
-        }
-        return attempts.build().distinct();
+        // The records of arrival_attempt were lost, but a later move or erasure still waits for its source.
+        IntStream current = IntStream.concat(
+                IntStream.of(summary.getGeneration()).filter(_ -> isResident()),
+                IntStream.of(summary.getArrivalAttempt()).filter(attempt -> attempt > 0));
+        return IntStream.concat(listDepartures().stream().mapToInt(MoveSummary::getArrivalAttempt), current)
+                .distinct();
     }
 
     /** Returns the attempts after which the customer, or a complete copy of it, was outside {@code requester}. */
@@ -59,6 +63,11 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
     boolean isResident() {
         return summary.getResidence() == Residence.RESIDENCE_RESIDENT
                 || summary.getResidence() == Residence.RESIDENCE_FROZEN;
+    }
+
+    /** A jurisdiction that is recovering too waits for the requester anyway, as one with lost disks. */
+    boolean needsDuplicateNotice() {
+        return !summary.getReconciling() && !summary.getKnowsDuplicate();
     }
 
     boolean isServingHome() {

@@ -52,10 +52,7 @@ record ForgottenArrival(Location location, String replacementHome) {
         return records.stream()
                 .noneMatch(record -> record.jurisdiction().equals(location.jurisdiction())
                         && !record.location().isReservation()
-                        && Math.max(
-                                        record.location().attempt(),
-                                        record.summary().getGeneration())
-                                >= location.attempt());
+                        && record.getHighestAttempt() >= location.attempt());
     }
 
     Location replaceLocation(Location other) {

@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.WitnessedErasure;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 final class InventoryPage {
     private static final long RESEND_MILLIS = 500;
 
+    private record ForeignKey(String jurisdiction, Digest digest) {}
+
     private final RecoveryContext context;
     private final Border border;
     private final Digest first;
@@ -32,21 +35,18 @@ final class InventoryPage {
     private final Map<String, BitSet> answeredHomes = new TreeMap<>();
 
     private final NavigableMap<Digest, Map<String, ForeignRecord>> records = new TreeMap<>();
-    private final ProvenErasures erasures = new ProvenErasures(new TreeSet<>(), new TreeSet<>());
-    private final Map<Digest, Set<String>> erasingJurisdictions = new TreeMap<>();
-    private final Map<Digest, Set<Integer>> erasedIncarnations = new TreeMap<>();
-    private final Map<Digest, Set<String>> jurisdictionsWithoutHeader = new TreeMap<>();
-    private final Map<Digest, Set<String>> jurisdictionsWithoutHint = new TreeMap<>();
+    private final NavigableMap<Digest, KnownErasure> erasures = new TreeMap<>();
+    private final Set<ForeignKey> missingHeaders = new HashSet<>();
+    private final Set<ForeignKey> missingHints = new HashSet<>();
     private final Set<String> reconcilingJurisdictions = new TreeSet<>();
     private final Set<String> lostDiskJurisdictions = new TreeSet<>();
 
     /** For each jurisdiction that reconciles, the lowest cursor of its three groups. */
     private final Map<String, Digest> cursors = new TreeMap<>();
 
-    /** For each jurisdiction, the highest cursor of its three groups. */
+    /** For each jurisdiction, the highest cursor of its three groups, which is {@link Digest#MAX} once one has finished. */
     private final Map<String, Digest> highestCursors = new TreeMap<>();
 
-    private final Set<String> jurisdictionsWithFinishedGroup = new TreeSet<>();
     private final Set<Digest> movedDigests;
     private Digest last;
     private long resendMillis;
@@ -66,12 +66,8 @@ final class InventoryPage {
         }
     }
 
-    List<String> listAwaitedJurisdictions() {
-        return List.copyOf(answeredHomes.keySet());
-    }
-
-    boolean isComplete() {
-        return answeredHomes.isEmpty();
+    Set<String> listAwaitedJurisdictions() {
+        return answeredHomes.keySet();
     }
 
     /** Returns the last digest that all replies cover. */
@@ -85,28 +81,19 @@ final class InventoryPage {
                 .toList();
     }
 
-    /** Returns the erasures that the other jurisdictions know of. They can extend beyond {@link #getLast}. */
-    ProvenErasures getErasures() {
-        return erasures;
+    /** Lists the customers of whose erasure another jurisdiction knows. */
+    Set<Digest> listErasedDigests() {
+        return erasures.subMap(first, true, last, true).keySet();
     }
 
-    /** Returns the other jurisdictions that report their own erasure of {@code digest}. */
-    Set<String> getErasingJurisdictions(Digest digest) {
-        return erasingJurisdictions.getOrDefault(digest, Set.of());
+    KnownErasure getErasure(Digest digest) {
+        return erasures.getOrDefault(digest, KnownErasure.NONE);
     }
 
-    Set<Integer> getErasedIncarnations(Digest digest) {
-        return erasedIncarnations.getOrDefault(digest, Set.of());
-    }
-
-    /** Returns the other jurisdictions that have no header for {@code digest}, if the query has named it. */
-    Set<String> getJurisdictionsWithoutHeader(Digest digest) {
-        return jurisdictionsWithoutHeader.getOrDefault(digest, Set.of());
-    }
-
-    /** Returns the other jurisdictions that have reserved {@code digest} without a hint, if the query has named it. */
-    Set<String> getJurisdictionsWithoutHint(Digest digest) {
-        return jurisdictionsWithoutHint.getOrDefault(digest, Set.of());
+    /** Returns whether {@code jurisdiction} has no header of a queried {@code digest}, or none with a needed hint. */
+    boolean lacksReservation(String jurisdiction, Digest digest, boolean needsHint) {
+        ForeignKey key = new ForeignKey(jurisdiction, digest);
+        return missingHeaders.contains(key) || (needsHint && missingHints.contains(key));
     }
 
     Set<String> getReconcilingJurisdictions() {
@@ -127,9 +114,7 @@ final class InventoryPage {
 
     /** Returns whether any group of {@code jurisdiction} had reconciled {@code digest} when it answered. */
     boolean hasReconciledGroup(String jurisdiction, Digest digest) {
-        Digest cursor = highestCursors.get(jurisdiction);
-        return jurisdictionsWithFinishedGroup.contains(jurisdiction)
-                || (cursor != null && cursor.compareTo(digest) > 0);
+        return highestCursors.getOrDefault(jurisdiction, Digest.MIN).compareTo(digest) > 0;
     }
 
     /** Returns whether the query has asked for {@code digest} even where its header shows no move. */
@@ -159,16 +144,15 @@ final class InventoryPage {
         return records.getOrDefault(digest, Map.of()).values().stream();
     }
 
-    /** Asks a replica in each region, since each answers only for the groups that it leads. */
-    void sendDueQueries() {
-        if (context.clock().getNowMillis() < resendMillis) {
-            return;
+    /** Returns whether all have answered. Otherwise asks a replica in each region, which answers for the groups that it leads. */
+    boolean tryComplete() {
+        if (context.clock().getNowMillis() >= resendMillis) {
+            resendMillis = context.clock().getNowMillis() + RESEND_MILLIS;
+            for (String name : answeredHomes.keySet()) {
+                border.sendToReplicas(name, first, BorderMessage.newBuilder().setInventoryQuery(query));
+            }
         }
-        resendMillis = context.clock().getNowMillis() + RESEND_MILLIS;
-        for (String jurisdiction : answeredHomes.keySet()) {
-            border.sendToReplicas(
-                    jurisdiction, first, BorderMessage.newBuilder().setInventoryQuery(query));
-        }
+        return answeredHomes.isEmpty();
     }
 
     void receiveReply(String jurisdiction, InventoryReply reply) {
@@ -196,16 +180,15 @@ final class InventoryPage {
         }
         for (WitnessedErasure erasure : reply.getErasuresList()) {
             Digest digest = new Digest(erasure.getDigestHigh(), erasure.getDigestLow());
-            (erasure.getByRequester() ? erasures.local() : erasures.foreign()).add(digest);
-            erasedIncarnations.computeIfAbsent(digest, _ -> new TreeSet<>()).addAll(erasure.getIncarnationsList());
-            if (erasure.getBySender()) {
-                erasingJurisdictions
-                        .computeIfAbsent(digest, _ -> new TreeSet<>())
-                        .add(jurisdiction);
-            }
+            boolean isLocal = erasure.getByRequester();
+            List<String> senders = erasure.getBySender() ? List.of(jurisdiction) : List.of();
+            KnownErasure known = new KnownErasure(isLocal, !isLocal, senders, erasure.getIncarnationsList());
+            erasures.merge(digest, known, KnownErasure::mergeWith);
         }
-        addJurisdiction(jurisdictionsWithoutHeader, reply.getUnknownDigestsList(), jurisdiction);
-        addJurisdiction(jurisdictionsWithoutHint, reply.getDigestsWithoutHintList(), jurisdiction);
+        InventoryResponder.decodeDigests(reply.getUnknownDigestsList())
+                .forEach(each -> missingHeaders.add(new ForeignKey(jurisdiction, each)));
+        InventoryResponder.decodeDigests(reply.getDigestsWithoutHintList())
+                .forEach(each -> missingHints.add(new ForeignKey(jurisdiction, each)));
         if (reply.getReconciling()) {
             reconcilingJurisdictions.add(jurisdiction);
         }
@@ -217,7 +200,7 @@ final class InventoryPage {
             cursors.merge(jurisdiction, cursor, BinaryOperator.minBy(Digest::compareTo));
             highestCursors.merge(jurisdiction, cursor, BinaryOperator.maxBy(Digest::compareTo));
         } else {
-            jurisdictionsWithFinishedGroup.add(jurisdiction);
+            highestCursors.put(jurisdiction, Digest.MAX);
         }
         homes.set(reply.getHome());
         if (homes.cardinality() == Topology.REGION_COUNT) {
@@ -225,18 +208,11 @@ final class InventoryPage {
         }
     }
 
-    private static void addJurisdiction(Map<Digest, Set<String>> target, List<Long> digestHalves, String jurisdiction) {
-        for (Digest digest : InventoryResponder.decodeDigests(digestHalves)) {
-            target.computeIfAbsent(digest, _ -> new TreeSet<>()).add(jurisdiction);
-        }
-    }
-
     /** A reply can name a node of a third jurisdiction that is newer than this shard's map of it. */
     private boolean isResolvable(InventoryReply reply) {
+        Topology topology = context.localShard().getTopology();
         return reply.getCustomersList().stream()
-                .allMatch(summary -> context.localShard()
-                        .getTopology()
-                        .findLocation(summary.getLocationNodeId())
-                        .isPresent());
+                .allMatch(
+                        each -> topology.findLocation(each.getLocationNodeId()).isPresent());
     }
 }

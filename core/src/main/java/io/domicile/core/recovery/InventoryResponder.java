@@ -11,6 +11,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
@@ -101,16 +102,8 @@ final class InventoryResponder {
                     && (queries.size() < MAX_PENDING_QUERIES || queries.containsKey(key))) {
                 long lastIndex = group.getLastIndex();
                 Digest cursor = cursorFinder.apply(partition, group);
-                queries.put(
-                        key,
-                        new PendingQuery(
-                                message,
-                                partition,
-                                group,
-                                leader,
-                                lastIndex,
-                                cursor,
-                                context.clock().getNowMillis()));
+                long nowMillis = context.clock().getNowMillis();
+                queries.put(key, new PendingQuery(message, partition, group, leader, lastIndex, cursor, nowMillis));
             }
         }
     }
@@ -243,6 +236,8 @@ final class InventoryResponder {
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
                 .setResidence(placement.getResidence())
                 .setLost(placement.getLost())
+                .setHasDuplicate(Quarantine.isDuplicate(placement))
+                .setKnowsDuplicate(placement.getDuplicateJurisdictionsList().contains(requester))
                 .setLocationAttempt(location.attempt());
         placement.getMoveSourcesList().stream()
                 .filter(source -> !source.getJurisdiction().equals(requester))

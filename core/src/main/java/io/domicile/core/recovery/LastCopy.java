@@ -19,10 +19,7 @@ record LastCopy(CustomerHeader header, int newestAttempt, List<ForeignRecord> re
                 || records.stream().anyMatch(record -> record.hasRestoredCopyAfter(header))) {
             return null;
         }
-        return new LastCopy(
-                header,
-                records.stream().mapToInt(record -> record.location().attempt()).reduce(local.attempt(), Math::max),
-                records);
+        return new LastCopy(header, ForeignRecord.findNewestAttempt(records, local.attempt()), records);
     }
 
     /** Finds the newest home, if it has marked the customer as lost. */

@@ -39,12 +39,10 @@ final class LostDisks {
         for (Topology.Node node : map.regions().stream()
                 .flatMap(region -> region.nodes().stream())
                 .toList()) {
-            List<Report> nodeReports = reports.stream()
-                    .filter(report -> report.nodeId() == node.id())
-                    .toList();
             Map<Long, Holder> disksById = new TreeMap<>();
-            nodeReports.stream()
-                    .flatMap(report -> report.status().getRecovery().getWitnessedDiskIdsList().stream())
+            reports.stream()
+                    .filter(report -> report.nodeId() == node.id())
+                    .flatMap(report -> report.getRecovery().getWitnessedDiskIdsList().stream())
                     .forEach(diskId -> disksById.put(diskId, createHolder(node, diskId)));
             boolean hasKnownDisk = holders.containsKey(node.id()) || releasedDisks.containsKey(node.id());
             boolean mayBeCopy = Stream.of(holders, releasedDisks)
@@ -75,7 +73,7 @@ final class LostDisks {
         nodeIds.addAll(groupByNode(reports, status -> status.getRecovery().getReleasedDisksList())
                 .keySet());
         reports.stream()
-                .filter(report -> report.status().getRecovery().getWitnessedDiskIdsCount() > 0)
+                .filter(report -> report.getRecovery().getWitnessedDiskIdsCount() > 0)
                 .forEach(report -> nodeIds.remove(report.nodeId()));
         return reports.stream().anyMatch(report -> report.isRecovering() && nodeIds.contains(report.nodeId()));
     }

@@ -121,7 +121,7 @@ final class PartitionSurvey {
                 .toList();
         return spansQuorum(copies.stream()
                 .map(Copy::report)
-                .filter(report -> report.status().getRecovery().getStartedUntrusted()
+                .filter(report -> report.getRecovery().getStartedUntrusted()
                         || holders.stream()
                                 .anyMatch(holder -> holder.getNodeId() == report.nodeId()
                                         && holder.getDiskId() != report.status().getDiskId()))
@@ -141,7 +141,7 @@ final class PartitionSurvey {
     /** A restored or lagging replica can still have a plan that the newest logs have finished. */
     boolean hasUnfinishedPlan() {
         return copies.stream()
-                .map(copy -> copy.report.status().getRecovery())
+                .map(copy -> copy.report.getRecovery())
                 .filter(status -> status.getPlansList().stream().anyMatch(plan -> plan.getPartition() == partition))
                 .anyMatch(status -> streamNewestMemberships()
                         .anyMatch(membership -> membership.getReconciling()
@@ -152,7 +152,7 @@ final class PartitionSurvey {
     long getNewestWriteMillis() {
         return copies.stream()
                 .filter(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable))
-                .map(copy -> copy.report.status().getRecovery())
+                .map(copy -> copy.report.getRecovery())
                 .mapToLong(status -> status.getLaggingWriteMillisOrDefault(partition, status.getNewestWriteMillis()))
                 .max()
                 .orElse(0);
@@ -180,7 +180,7 @@ final class PartitionSurvey {
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().setPartition(partition);
         Set<Holder> holders = new LinkedHashSet<>();
         copies.stream()
-                .flatMap(copy -> copy.report.status().getRecovery().getPlansList().stream())
+                .flatMap(copy -> copy.report.getRecovery().getPlansList().stream())
                 .filter(earlier -> earlier.getPartition() == partition)
                 .forEach(earlier -> holders.addAll(earlier.getHoldersList()));
         int unlistedId = MapRanges.getUnlistedReplicaId(incarnation);
@@ -214,7 +214,7 @@ final class PartitionSurvey {
      */
     private Stream<Report> selectFormerHosts(List<Report> reports) {
         Set<Integer> releasedNodeIds = copies.stream()
-                .flatMap(copy -> copy.report.status().getRecovery().getReleasedDisksList().stream())
+                .flatMap(copy -> copy.report.getRecovery().getReleasedDisksList().stream())
                 .map(Holder::getNodeId)
                 .collect(Collectors.toSet());
         // In the lost history, the partition can have passed through any node of these regions.
@@ -224,10 +224,7 @@ final class PartitionSurvey {
                 .collect(Collectors.toSet());
         return reports.stream()
                 .filter(report -> !isListed(report.nodeId())
-                        && (report.status()
-                                        .getRecovery()
-                                        .getDroppedPartitionsList()
-                                        .contains(partition)
+                        && (report.getRecovery().getDroppedPartitionsList().contains(partition)
                                 || releasedNodeIds.contains(report.nodeId())
                                 || changedRegions.contains(report.region())));
     }
@@ -269,10 +266,8 @@ final class PartitionSurvey {
     boolean hasStateOutside(RecoveryPlan plan) {
         return copies.stream()
                 .anyMatch(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable)
-                        && plan.getHoldersList().stream()
-                                .noneMatch(holder -> holder.getNodeId() == copy.report.nodeId()
-                                        && holder.getDiskId()
-                                                == copy.report.status().getDiskId()));
+                        && !PlanExecutor.namesDisk(
+                                plan, copy.report.nodeId(), copy.report.status().getDiskId()));
     }
 
     /** The trusted replica with the newest log gets every trusted vote. A silent node may have a newer membership. */

@@ -107,13 +107,15 @@ final class PlanExecutor {
     private static void admitDisks(Partition partition, RecoveryPlan plan) {
         for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
             if (other.isReachable()
-                    && plan.getHoldersList().stream()
-                            .anyMatch(holder -> holder.getNodeId()
-                                            == other.peer().getNodeId()
-                                    && holder.getDiskId() == other.peer().getDiskId())) {
+                    && namesDisk(plan, other.peer().getNodeId(), other.peer().getDiskId())) {
                 other.peer().confirmHolder(other);
             }
         }
+    }
+
+    static boolean namesDisk(RecoveryPlan plan, int nodeId, long diskId) {
+        return plan.getHoldersList().stream()
+                .anyMatch(each -> each.getNodeId() == nodeId && each.getDiskId() == diskId);
     }
 
     private Optional<Integer> findRegion(int nodeId) {

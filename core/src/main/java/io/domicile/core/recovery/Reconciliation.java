@@ -18,10 +18,12 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
+import io.domicile.protocol.wire.DuplicateNotice;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.IdReservation;
 import io.domicile.protocol.wire.InventoryReply;
@@ -30,11 +32,11 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -63,6 +65,7 @@ final class Reconciliation {
 
     private final RecoveryContext context;
     private final LocalShard localShard;
+    private final String jurisdiction;
     private final Customers customers;
     private final Map<Digest, Integer> finishedAttempts;
     private final MarkedCustomers markedCustomers;
@@ -87,8 +90,7 @@ final class Reconciliation {
     /** The incarnations of the other jurisdictions from before the page was requested. */
     private Map<String, Integer> pageIncarnations = Map.of();
 
-    private Set<MoveId> earlierUnclaimedArrivals = Set.of();
-    private Set<Digest> earlierSupersededErasures = Set.of();
+    private Set<MoveId> earlierAnomalies = Set.of();
 
     /** The customers whose moves only other jurisdictions show, and whom the next query must name. */
     private final NavigableSet<Digest> foreignMovedDigests = new TreeSet<>();
@@ -96,11 +98,8 @@ final class Reconciliation {
     /** The last customer who is marked as lost, and whom another recovery can still claim. */
     private @Nullable Digest lastClaimableLoss;
 
-    /** The jurisdictions that had not reconciled {@link #lastClaimableLoss} at their last answer. */
-    private List<String> possibleClaimants = List.of();
-
-    /** The jurisdictions that had yet to reserve an id of the last complete page. */
-    private final Set<String> awaitedIssuers = new TreeSet<>();
+    /** Those that had yet to store a reservation or a duplicate notice, or to reconcile {@link #lastClaimableLoss}. */
+    private final Set<String> awaitedJurisdictions = new TreeSet<>();
 
     Reconciliation(
             RecoveryContext context,
@@ -111,6 +110,7 @@ final class Reconciliation {
             Leader leader) {
         this.context = context;
         localShard = context.localShard();
+        jurisdiction = localShard.getJurisdiction().name();
         customers = context.customers();
         this.finishedAttempts = finishedAttempts;
         this.markedCustomers = markedCustomers;
@@ -130,11 +130,8 @@ final class Reconciliation {
         return cursor;
     }
 
-    List<String> listAwaitedJurisdictions() {
-        if (!awaitedIssuers.isEmpty()) {
-            return List.copyOf(awaitedIssuers);
-        }
-        return page == null || !possibleClaimants.isEmpty() ? possibleClaimants : page.listAwaitedJurisdictions();
+    Set<String> listAwaitedJurisdictions() {
+        return page == null || !awaitedJurisdictions.isEmpty() ? awaitedJurisdictions : page.listAwaitedJurisdictions();
     }
 
     void receiveReply(String jurisdiction, InventoryReply reply) {
@@ -196,7 +193,7 @@ final class Reconciliation {
     }
 
     /** Takes the next step. {@code erasures} is null until this process has received the operator's order. */
-    void advance(@Nullable ProvenErasures erasures) {
+    void advance(@Nullable NavigableMap<Digest, KnownErasure> erasures) {
         if (!isReadyToPropose()) {
             return;
         }
@@ -246,29 +243,21 @@ final class Reconciliation {
         }
     }
 
-    private void advancePage(Digest first, ProvenErasures erasures) {
+    private void advancePage(Digest first, NavigableMap<Digest, KnownErasure> erasures) {
         // A recovery abroad can revoke what that jurisdiction has answered, on the strength of this one's old state.
         if (page == null || !pageIncarnations.equals(context.incarnations().getForeign())) {
             page = startPage(first, erasures);
         }
-        page.sendDueQueries();
-        if (!page.isComplete()) {
+        if (!page.tryComplete()) {
             return;
         }
         InventoryPage complete = page;
         page = null;
-        awaitedIssuers.clear();
-        // A move that began between the answers of its two ends looks unclaimed, but never in two rounds.
-        Set<MoveId> unclaimedArrivals = listUnclaimedArrivals(complete);
-        boolean isConfirmed = earlierUnclaimedArrivals.containsAll(unclaimedArrivals);
-        earlierUnclaimedArrivals = unclaimedArrivals;
-        // Likewise, an erasure between the answers of its home and its witness looks superseded.
-        Set<Digest> supersededErasures = complete.listDigests().stream()
-                .filter(digest -> isServedAfterErasure(digest, customers.getHeader(digest), complete))
-                .collect(Collectors.toSet());
-        isConfirmed &= earlierSupersededErasures.containsAll(supersededErasures);
-        earlierSupersededErasures = supersededErasures;
-        boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(first, complete));
+        awaitedJurisdictions.clear();
+        Set<MoveId> anomalies = listAnomalies(complete);
+        boolean isConfirmed = earlierAnomalies.containsAll(anomalies);
+        earlierAnomalies = anomalies;
+        boolean hasUnqueriedDigests = foreignMovedDigests.addAll(listUnqueriedDigests(complete));
         if (!isConfirmed || hasUnqueriedDigests) {
             return;
         }
@@ -278,10 +267,8 @@ final class Reconciliation {
             digests.add(first);
         }
         digests.addAll(complete.listDigests());
-        digests.addAll(erasures.foreign().subSet(first, true, complete.getLast(), true));
-        digests.addAll(erasures.local().subSet(first, true, complete.getLast(), true));
-        digests.addAll(complete.getErasures().local().tailSet(first));
-        digests.addAll(complete.getErasures().foreign().tailSet(first));
+        digests.addAll(erasures.subMap(first, true, complete.getLast(), true).keySet());
+        digests.addAll(complete.listErasedDigests());
         Digest firstDeferred = null;
         awaitedDestination = null;
         for (Digest digest : digests.headSet(complete.getLast(), true)) {
@@ -297,36 +284,33 @@ final class Reconciliation {
                 }
                 records = forgotten.replaceLocations(records);
             }
-            boolean awaitsHome = tryReserveId(digest, complete)
-                    || unreconciledDestination != null
-                    || tryClaimOwnership(digest, records, complete);
+            CustomerHeader header = customers.getHeader(digest);
+            boolean awaitsHome = header.getPlacement().getHome() == group.getHome()
+                    && (tryReserveId(digest, header, complete)
+                            || unreconciledDestination != null
+                            || tryClaimOwnership(digest, header, records, complete));
             if (firstDeferred == null
                     && (awaitsHome || !tryReconcileCustomer(digest, records, forgotten, erasures, complete))) {
                 firstDeferred = digest;
                 awaitedDestination = unreconciledDestination;
             }
         }
-        if (firstDeferred != null) {
-            cursor = firstDeferred;
-            return;
-        }
         boolean isLast = complete.getLast().equals(localShard.getTopology().getLastDigest(partition.getIndex()));
-        cursor = isLast ? null : complete.getLast().getSuccessor();
+        cursor = firstDeferred != null || isLast
+                ? firstDeferred
+                : complete.getLast().getSuccessor();
     }
 
     /** Lists the customers whom a recovered jurisdiction may serve without having listed them. */
-    private List<Digest> listUnqueriedDigests(Digest first, InventoryPage complete) {
-        Set<Digest> erasedDigests = complete.getErasures().foreign().subSet(first, true, complete.getLast(), true);
-        return Stream.concat(complete.listDigests().stream(), erasedDigests.stream())
+    private List<Digest> listUnqueriedDigests(InventoryPage complete) {
+        Stream<Digest> erasedAbroad = complete.listErasedDigests().stream()
+                .filter(digest -> complete.getErasure(digest).isForeign());
+        return Stream.concat(complete.listDigests().stream(), erasedAbroad)
                 .filter(digest -> !complete.hasQueriedDigest(digest))
-                .filter(digest -> {
-                    List<ForeignRecord> records = complete.getRecords(digest);
-                    return records.stream().noneMatch(ForeignRecord::isServingHome)
-                            && streamRecoveredJurisdictions()
-                                    .anyMatch(name -> records.stream()
-                                            .noneMatch(record ->
-                                                    record.jurisdiction().equals(name)));
-                })
+                .filter(digest -> complete.getRecords(digest).stream().noneMatch(ForeignRecord::isServingHome))
+                .filter(digest -> streamRecoveredJurisdictions()
+                        .anyMatch(name -> complete.getRecords(digest).stream()
+                                .noneMatch(record -> record.jurisdiction().equals(name))))
                 .toList();
     }
 
@@ -340,13 +324,12 @@ final class Reconciliation {
     private @Nullable ForgottenArrival findForgottenArrival(Digest digest, InventoryPage complete) {
         Set<String> recoveredJurisdictions = streamRecoveredJurisdictions()
                 .filter(name -> complete.hasReconciledGroup(name, digest)
-                        && !complete.getErasingJurisdictions(digest).contains(name))
+                        && !complete.getErasure(digest).jurisdictions().contains(name))
                 .collect(Collectors.toSet());
         List<ForeignRecord> records = complete.getRecords(digest);
         if (recoveredJurisdictions.isEmpty() || (records.isEmpty() && !complete.hasQueriedDigest(digest))) {
             return null;
         }
-        String jurisdiction = localShard.getJurisdiction().name();
         CustomerHeader header = customers.getHeader(digest);
         return header.getPlacement().getHome() != group.getHome()
                 ? null
@@ -362,29 +345,22 @@ final class Reconciliation {
      * Returns whether the customer must wait, because a recovered jurisdiction could create its id again. A later page shows
      * either the reservation or that new customer.
      */
-    private boolean tryReserveId(Digest digest, InventoryPage complete) {
-        if (!complete.hasQueriedDigest(digest)) {
-            return false;
-        }
-        CustomerHeader header = customers.getHeader(digest);
+    private boolean tryReserveId(Digest digest, CustomerHeader header, InventoryPage complete) {
         List<ForeignRecord> records = complete.getRecords(digest);
         boolean needsHint = hasLocation(header, records);
         List<String> possibleIssuers = streamRecoveredJurisdictions()
-                .filter(name -> complete.getJurisdictionsWithoutHeader(digest).contains(name)
-                        || (needsHint
-                                && complete.getJurisdictionsWithoutHint(digest).contains(name)))
+                .filter(name -> complete.lacksReservation(name, digest, needsHint))
                 .sorted()
                 .toList();
         // Two jurisdictions with empty placements would wait for each other.
         if (possibleIssuers.isEmpty()
                 || IdReservations.hasEmptyPlacement(header)
-                || header.getPlacement().getHome() != group.getHome()
                 || provesLocalCreation(digest, header)
                 || records.stream().anyMatch(ForeignRecord::provesCreation)) {
             return false;
         }
         IdReservation.Builder reservation = IdReservation.newBuilder().setNeedsHint(needsHint);
-        awaitedIssuers.addAll(possibleIssuers);
+        awaitedJurisdictions.addAll(possibleIssuers);
         possibleIssuers.stream()
                 .filter(name -> complete.hasReconciledGroup(name, digest))
                 .forEach(name -> context.border()
@@ -394,7 +370,6 @@ final class Reconciliation {
 
     /** The erasure of a lost customer can have arrival attempt 0 in any jurisdiction, so it is no proof. */
     private boolean provesLocalCreation(Digest digest, CustomerHeader header) {
-        String jurisdiction = localShard.getJurisdiction().name();
         Location location = Location.deduce(header, jurisdiction);
         if (location == null || header.getPlacement().getErased()) {
             return false;
@@ -404,44 +379,33 @@ final class Reconciliation {
     }
 
     private boolean hasLocation(CustomerHeader header, List<ForeignRecord> records) {
-        return Location.deduce(header, localShard.getJurisdiction().name()) != null || !records.isEmpty();
+        return Location.deduce(header, jurisdiction) != null || !records.isEmpty();
     }
 
     /** Returns whether the id has got a home since a restored erasure, which all jurisdictions had forgotten. */
     private static boolean isServedAfterErasure(Digest digest, CustomerHeader header, InventoryPage complete) {
         Placement placement = header.getPlacement();
-        Set<String> erasingJurisdictions = complete.getErasingJurisdictions(digest);
+        List<String> erasingJurisdictions = complete.getErasure(digest).jurisdictions();
         boolean hasErasure = placement.getErased()
                 || placement.getErasingJurisdictionsCount() > 0
                 || !erasingJurisdictions.isEmpty()
-                || complete.getErasures().foreign().contains(digest);
-        return complete.getRecords(digest).stream()
-                // The source's hint has the same attempt as the home.
-                .max(Comparator.<ForeignRecord>comparingInt(
-                                record -> record.location().attempt())
-                        .thenComparing(ForeignRecord::isServingHome))
-                .filter(newest -> hasErasure
-                        && newest.isServingHome()
-                        && newest.isResident()
-                        && newest.location().attempt() > placement.getAttempt()
-                        && !erasingJurisdictions.contains(newest.jurisdiction()))
-                .isPresent();
+                || complete.getErasure(digest).isForeign();
+        List<ForeignRecord> records = complete.getRecords(digest);
+        int newestAttempt = ForeignRecord.findNewestAttempt(records, placement.getAttempt() + 1);
+        return hasErasure
+                && records.stream()
+                        .anyMatch(record -> record.isServingHome()
+                                && record.location().attempt() == newestAttempt
+                                && !erasingJurisdictions.contains(record.jurisdiction()));
     }
 
     /**
      * Returns whether the customer must wait, because the records here may be its last copy. Its newest home has either
      * lost it and gets a claim, or has yet to find that out.
      */
-    private boolean tryClaimOwnership(Digest digest, List<ForeignRecord> records, InventoryPage complete) {
+    private boolean tryClaimOwnership(
+            Digest digest, CustomerHeader header, List<ForeignRecord> records, InventoryPage complete) {
         List<ForeignRecord> losses = complete.listUnreconciledLosses(digest);
-        if (records.isEmpty() && losses.isEmpty()) {
-            return false;
-        }
-        CustomerHeader header = customers.getHeader(digest);
-        if (header.getPlacement().getHome() != group.getHome()) {
-            return false;
-        }
-        String jurisdiction = localShard.getJurisdiction().name();
         LastCopy lastCopy = LastCopy.findCandidate(jurisdiction, header, records);
         if (lastCopy == null) {
             return false;
@@ -451,23 +415,21 @@ final class Reconciliation {
             return losses.stream().anyMatch(loss -> !lastCopy.hasArrivalAfterLoss(jurisdiction, loss))
                     || complete.listUnreconciledJurisdictions(digest).stream().anyMatch(lastCopy::isHomeWithoutRecords);
         }
-        context.border()
-                .sendToReplicas(
-                        lostHome.jurisdiction(),
-                        digest,
-                        BorderMessage.newBuilder()
-                                .setAttempt(lostHome.location().attempt())
-                                .setOwnershipClaim(OwnershipClaim.getDefaultInstance()));
+        BorderMessage.Builder claim = BorderMessage.newBuilder()
+                .setAttempt(lastCopy.newestAttempt())
+                .setOwnershipClaim(OwnershipClaim.getDefaultInstance());
+        context.border().sendToReplicas(lostHome.jurisdiction(), digest, claim);
         return true;
     }
 
-    private InventoryPage startPage(Digest first, ProvenErasures erasures) {
+    private InventoryPage startPage(Digest first, NavigableMap<Digest, KnownErasure> erasures) {
         int pageSize = InventoryResponder.getPageSize(context.settings());
-        Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
         // Each given erasure can need a change too, and a page is proposed in one step.
-        for (NavigableSet<Digest> given : List.of(erasures.local(), erasures.foreign())) {
-            last = findPageEnd(given.tailSet(first), pageSize, last);
-        }
+        Digest partitionEnd = localShard.getTopology().getLastDigest(partition.getIndex());
+        Digest last = erasures.subMap(first, partitionEnd).keySet().stream()
+                .skip(pageSize - 1L)
+                .findFirst()
+                .orElse(partitionEnd);
         List<RecordStore.IndexEntry> listed = customers.getStore().listCustomers(first, last, pageSize);
         pageIncarnations = Map.copyOf(context.incarnations().getForeign());
         listedSequences.clear();
@@ -495,44 +457,35 @@ final class Reconciliation {
                 || header.getPlacement().getErasingJurisdictionsCount() > 0;
     }
 
-    private static Digest findPageEnd(Set<Digest> sortedDigests, int pageSize, Digest last) {
-        int digestCount = 0;
-        for (Digest digest : sortedDigests) {
-            if (++digestCount == pageSize) {
-                return digest.compareTo(last) < 0 ? digest : last;
-            }
-        }
-        return last;
-    }
-
-    private Set<MoveId> listUnclaimedArrivals(InventoryPage complete) {
-        Set<MoveId> arrivals = new HashSet<>();
+    /** A move between two answers looks unclaimed, and an erasure superseded, but never in two rounds. */
+    private Set<MoveId> listAnomalies(InventoryPage complete) {
+        Set<MoveId> anomalies = new HashSet<>();
         for (Digest digest : complete.listDigests()) {
             List<ForeignRecord> records = complete.getRecords(digest);
             records.forEach(record -> CustomerResolver.listUnclaimedArrivals(record, records)
-                    .forEach(attempt -> arrivals.add(new MoveId(digest, attempt))));
+                    .forEach(attempt -> anomalies.add(new MoveId(digest, attempt))));
             ForgottenArrival forgotten = findForgottenArrival(digest, complete);
             if (forgotten != null) {
-                arrivals.add(new MoveId(digest, forgotten.location().attempt()));
+                anomalies.add(new MoveId(digest, forgotten.location().attempt()));
+            }
+            if (isServedAfterErasure(digest, customers.getHeader(digest), complete)) {
+                anomalies.add(new MoveId(digest, Integer.MAX_VALUE));
             }
         }
-        return arrivals;
+        return anomalies;
     }
 
-    /** Returns false if the customer must wait for a repair. */
+    /** Returns false if the customer must wait for a repair, or for its home. */
     private boolean tryReconcileCustomer(
             Digest digest,
             List<ForeignRecord> records,
             @Nullable ForgottenArrival forgotten,
-            ProvenErasures erasures,
+            NavigableMap<Digest, KnownErasure> erasures,
             InventoryPage complete) {
-        ProvenErasures witnessed = complete.getErasures();
-        boolean wasErased =
-                erasures.local().contains(digest) || witnessed.local().contains(digest);
+        KnownErasure erasure = erasures.getOrDefault(digest, KnownErasure.NONE).mergeWith(complete.getErasure(digest));
         CustomerHeader header = customers.getHeader(digest);
         Change.Builder change = createChange(digest, header);
-        // Only a group that serves can have changed the customer meanwhile, and it did so on newer facts than the
-        // page's.
+        // Only a group that serves can have changed the customer meanwhile, on newer facts than the page's.
         if (header.getPlacement().getHome() != group.getHome()
                 || header.getSequence() != listedSequences.getOrDefault(digest, 0L)) {
             if (header.getSequence() > 0) {
@@ -541,60 +494,59 @@ final class Reconciliation {
             return true;
         }
         advanceSequence(change);
+        RestoredCopy copy = new RestoredCopy(jurisdiction, header, records);
+        int incarnation = context.incarnations().getCurrent();
         CustomerResolver resolver = new CustomerResolver(
-                localShard.getJurisdiction().name(),
-                header,
-                records,
-                context.incarnations().getCurrent(),
-                context.clock().getWallMillis(),
-                change);
-        resolver.setReconcilingJurisdictions(complete.getReconcilingJurisdictions());
-        resolver.setRecoveredJurisdictions(streamRecoveredJurisdictions()
-                .filter(name -> !complete.listUnreconciledJurisdictions(digest).contains(name))
-                .collect(Collectors.toSet()));
+                jurisdiction, header, records, incarnation, context.clock().getWallMillis(), change);
+        Set<String> recovered = new TreeSet<>(streamRecoveredJurisdictions().toList());
+        complete.listUnreconciledJurisdictions(digest).forEach(recovered::remove);
+        resolver.setOtherJurisdictions(complete.getReconcilingJurisdictions(), recovered);
         if (forgotten != null) {
             resolver.replaceLocalLocation(forgotten);
         }
         // Every erasure abroad is stored again: this jurisdiction is its witness, and may be the issuer of the id.
         Set<String> erasingJurisdictions = new TreeSet<>(header.getPlacement().getErasingJurisdictionsList());
-        erasingJurisdictions.addAll(complete.getErasingJurisdictions(digest));
+        erasingJurisdictions.addAll(erasure.jurisdictions());
         Set<Integer> erasedIncarnations = new TreeSet<>(header.getPlacement().getErasedIncarnationsList());
-        erasedIncarnations.addAll(complete.getErasedIncarnations(digest));
+        erasedIncarnations.addAll(erasure.incarnations());
         boolean isServedAfterErasure = isServedAfterErasure(digest, header, complete);
         if (isServedAfterErasure) {
             resolver.dropErasure();
         }
-        if (erasingJurisdictions.isEmpty()
-                && (isServedAfterErasure
-                        || erasures.foreign().contains(digest)
-                        || witnessed.foreign().contains(digest))) {
+        if (erasingJurisdictions.isEmpty() && (isServedAfterErasure || erasure.isForeign())) {
             erasingJurisdictions.add(UNKNOWN_JURISDICTION);
         }
-        boolean hasErasure = wasErased || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
-        RestoredCopy copy = new RestoredCopy(localShard.getJurisdiction().name(), header, records);
+        // A notice of release 0.3.0 has no incarnation. Before the first recovery, there was only one.
+        if (incarnation == 1 && (erasure.isLocal() || !erasingJurisdictions.isEmpty())) {
+            erasedIncarnations.add(0);
+        }
+        boolean hasErasure = erasure.isLocal() || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
         resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
         if (Customers.isResident(change.getHeader())) {
-            copy.markUnprovenResident(
-                    change.getHeaderBuilder().getPlacementBuilder(),
-                    hasErasure,
-                    finishedAttempts.getOrDefault(digest, 0));
+            int finishedAttempt = finishedAttempts.getOrDefault(digest, 0);
+            copy.markUnprovenResident(change.getHeaderBuilder().getPlacementBuilder(), hasErasure, finishedAttempt);
         }
         boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
                 || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));
         if (removesRecords
-                && !CreationResults.tryRecordRecoveredSummary(
-                        customers.getStore(),
-                        digest,
-                        localShard.getJurisdiction().name(),
-                        change)
+                && !CreationResults.tryRecordRecoveredSummary(customers.getStore(), digest, jurisdiction, change)
                 && awaitsRepair(digest)) {
             return false;
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
-        if ((wasErased || isServedAfterErasure)
+        // The home must know of a duplicate, or it would report an erasure as done while these records remain.
+        if (Quarantine.isDuplicate(change.getHeader().getPlacement())
+                && records.stream()
+                        .anyMatch(record -> record.jurisdiction().equals(hint) && record.needsDuplicateNotice())) {
+            awaitedJurisdictions.add(hint);
+            BorderMessage.Builder notice = BorderMessage.newBuilder().setDuplicateNotice(DuplicateNotice.newBuilder());
+            context.border().sendToReplicas(hint, digest, notice);
+            return false;
+        }
+        if ((erasure.isLocal() || isServedAfterErasure)
                 && !hint.isEmpty()
-                && !complete.getErasingJurisdictions(digest).contains(hint)) {
+                && !erasure.jurisdictions().contains(hint)) {
             markedCustomers.addUnrepeatedErasure(digest, hint);
         }
         if (header.getSequence() == 0 && !resolver.needsHeader()) {
@@ -615,6 +567,9 @@ final class Reconciliation {
                 || placement.getLost()
                 || Moves.hasUnfinishedMoves(placement)) {
             placement.addAllLostDiskJurisdictions(complete.getLostDiskJurisdictions());
+            records.stream()
+                    .filter(record -> record.summary().getHasDuplicate())
+                    .forEach(record -> Quarantine.addDuplicateJurisdiction(placement, record.jurisdiction()));
         }
         proposeChange(change.build());
         switch (outcome) {
@@ -649,13 +604,13 @@ final class Reconciliation {
         if (page == null) {
             page = new InventoryPage(context, last, last, List.of());
         }
-        page.sendDueQueries();
-        if (!page.isComplete()) {
+        if (!page.tryComplete()) {
             return;
         }
-        possibleClaimants = page.listUnreconciledJurisdictions(last);
+        awaitedJurisdictions.clear();
+        awaitedJurisdictions.addAll(page.listUnreconciledJurisdictions(last));
         page = null;
-        if (possibleClaimants.isEmpty()) {
+        if (awaitedJurisdictions.isEmpty()) {
             lastClaimableLoss = null;
         }
     }

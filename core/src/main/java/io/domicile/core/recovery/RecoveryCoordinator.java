@@ -11,6 +11,7 @@ import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
@@ -30,7 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -70,7 +71,7 @@ public final class RecoveryCoordinator {
     private final Set<String> servingJurisdictions = new TreeSet<>();
 
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
-    private @Nullable ProvenErasures erasures;
+    private @Nullable NavigableMap<Digest, KnownErasure> erasures;
 
     /** The value of {@link Counter#ERASURES_REPEATED} when the lists of customers were last cleared. */
     private long earlierErasureCount;
@@ -114,9 +115,9 @@ public final class RecoveryCoordinator {
         int incarnation = order.getIncarnation();
         if (incarnation < 0
                 || incarnation > Limits.MAX_INCARNATION
-                || order.getErasedDigestsCount() % 2 != 0
-                || order.getForeignErasedDigestsCount() % 2 != 0) {
-            return "force_rebuild needs an incarnation of at most " + Limits.MAX_INCARNATION + ", and whole digests";
+                || order.getErasedDigestsCount() != 2 * order.getErasedAttemptsCount()
+                || order.getForeignErasedDigestsCount() != 2 * order.getForeignErasedAttemptsCount()) {
+            return "force_rebuild needs an incarnation of at most " + Limits.MAX_INCARNATION + ", and whole move ids";
         }
         if (!order.getPlansList().stream().allMatch(planExecutor::isValid)
                 || !order.getLostDisksList().stream().allMatch(planExecutor::isLocalDisk)) {
@@ -147,8 +148,7 @@ public final class RecoveryCoordinator {
                 finishedAttempts.put(new Digest(move.getDigestHigh(), move.getDigestLow()), move.getAttempt());
             }
             finishedAttempts.keySet().removeIf(digest -> partitions.find(digest) == null);
-            erasures = new ProvenErasures(
-                    selectErasures(order.getErasedDigestsList()), selectErasures(order.getForeignErasedDigestsList()));
+            erasures = decodeErasures(order);
         }
         return null;
     }
@@ -326,10 +326,20 @@ public final class RecoveryCoordinator {
         }
     }
 
-    private NavigableSet<Digest> selectErasures(List<Long> halves) {
-        NavigableSet<Digest> digests = new TreeSet<>(InventoryResponder.decodeDigests(halves));
-        digests.removeIf(digest -> partitions.find(digest) == null || digest.isCatalog());
-        return digests;
+    private NavigableMap<Digest, KnownErasure> decodeErasures(ForcedRebuild order) {
+        NavigableMap<Digest, KnownErasure> decoded = new TreeMap<>();
+        for (boolean isLocal : List.of(true, false)) {
+            List<Long> halves = isLocal ? order.getErasedDigestsList() : order.getForeignErasedDigestsList();
+            List<Integer> attempts = isLocal ? order.getErasedAttemptsList() : order.getForeignErasedAttemptsList();
+            for (int index = 0; index < attempts.size(); index++) {
+                Digest digest = new Digest(halves.get(2 * index), halves.get(2 * index + 1));
+                // A raised attempt includes the time of its recovery, so it does not identify the incarnation.
+                List<Integer> known = Floors.precedesRecoveries(attempts.get(index)) ? List.of(0) : List.of();
+                decoded.merge(digest, new KnownErasure(isLocal, !isLocal, List.of(), known), KnownErasure::mergeWith);
+            }
+        }
+        decoded.keySet().removeIf(digest -> partitions.find(digest) == null || digest.isCatalog());
+        return decoded;
     }
 
     /** Returns whether the shard has a customer or a log entry. */

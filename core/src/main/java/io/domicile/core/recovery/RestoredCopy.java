@@ -33,17 +33,11 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
                                 .anyMatch(attempt -> Floors.continuesAttempt(local.attempt(), attempt)));
     }
 
-    /**
-     * Returns whether a known erasure is that of these records, since no recovery lies between them. The operator's files and
-     * the notices of release 0.3.0 state no incarnation, and count as erasures from before the first recovery.
-     */
+    /** Returns whether a known erasure is that of these records, since no recovery lies between them. */
     boolean provesErasure(Set<Integer> erasedIncarnations) {
         int incarnation = Floors.getIncarnation(header.getVersion());
         return !hasRecords(header)
-                || (!Quarantine.isDuplicate(header.getPlacement())
-                        && (erasedIncarnations.isEmpty()
-                                ? incarnation == 0
-                                : erasedIncarnations.contains(incarnation)));
+                || (!Quarantine.isDuplicate(header.getPlacement()) && erasedIncarnations.contains(incarnation));
     }
 
     /**

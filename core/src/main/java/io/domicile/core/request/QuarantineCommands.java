@@ -1,9 +1,12 @@
 package io.domicile.core.request;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.QuarantineReason;
@@ -17,10 +20,8 @@ import java.util.stream.Collectors;
 /** Decides which requests a quarantined customer accepts, and evaluates those that end a quarantine. */
 final class QuarantineCommands {
     /** With these, the customer is resident at its only home, and its records are a state that has existed. */
-    private static final Set<QuarantineReason> RELEASABLE_REASONS = Set.of(
-            QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE,
-            QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY,
-            QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+    private static final Set<QuarantineReason> RELEASABLE_REASONS =
+            Set.of(QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
 
     private QuarantineCommands() {}
 
@@ -76,13 +77,21 @@ final class QuarantineCommands {
         return placements.describe(resident);
     }
 
-    /** Makes {@code change} erase the records of a duplicate. The new generation also fences the moves that were aborted meanwhile. */
+    /**
+     * Makes {@code change} erase the records of a duplicate like those of an aborted inbound move, which ends once every holder
+     * has purged them. The new generation also fences the moves that were aborted meanwhile.
+     */
     static Change.Builder eraseDuplicate(Placement placement, Change.Builder change) {
         change.setClear(true)
                 .getHeaderBuilder()
-                .setGeneration(Math.max(change.getHeader().getGeneration(), placement.getAttempt()) + 1)
-                .setPlacement(Quarantine.clearMark(placement.toBuilder()));
-        return change;
+                .setGeneration(Math.max(change.getHeader().getGeneration(), placement.getAttempt()) + 1);
+        // The customer was abroad after the attempt of the hint, so no move to this jurisdiction can commit with it.
+        Move.Builder purge = Move.newBuilder()
+                .setAttempt(placement.getAttempt())
+                .setState(MoveState.MOVE_STATE_ABORTING)
+                .setInbound(true)
+                .setDecisionSequence(change.getHeader().getSequence());
+        return Moves.putMove(change, Quarantine.clearMark(placement.toBuilder()), purge);
     }
 
     /** Names every reason, from the highest one on, with the commands that end it. */
@@ -104,8 +113,8 @@ final class QuarantineCommands {
                 "the restored records may be those of an earlier customer with this id; an operator must run"
                         + " 'customer release', 'customer restore' or 'customer erase'";
             case QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
-                "this or another customer with its id was erased; an operator must run"
-                        + " 'customer erase' or 'customer release'";
+                "this or another customer with its id was erased, so the id is never served again; an operator must run"
+                        + " 'customer erase', and can first 'export --include-quarantined' and 'import' under an unused id";
             case QUARANTINE_REASON_UNFINISHED_RESTORE ->
                 "a restore is unfinished; an operator must run 'customer restore' to its end, or 'customer erase'";
             case QUARANTINE_REASON_DAMAGED ->

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE;
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID;
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
 
@@ -79,6 +80,11 @@ final class RestoreCommand {
         if (Quarantine.getReason(customer.getPlacement()) == QUARANTINE_REASON_DUPLICATE_ID) {
             return refuseCondition(
                     "another jurisdiction is the home of the customer id, so it cannot be restored here");
+        }
+        // Another jurisdiction may keep the tombstone of the id, and would deny that the customer exists.
+        if (Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_AMBIGUOUS_ERASURE)) {
+            return refuseCondition("the customer cannot be restored, because it is "
+                    + QuarantineCommands.describeReason(QUARANTINE_REASON_AMBIGUOUS_ERASURE));
         }
         NewestResults results = new NewestResults(change.getHeader().getWatermarkMillis());
         boolean isReadable = store.salvageRecords(customer.getDigest(), SystemKeys.FIRST_RESULT, results::addRecord);

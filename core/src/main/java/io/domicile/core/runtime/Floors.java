@@ -63,6 +63,11 @@ public record Floors(long version, long epoch, int attempt) {
         return Math.min(nextFloor, MAX_JSON_INTEGER) - RESERVED_VERSIONS;
     }
 
+    /** Returns whether {@code attempt} is that of a move, and no recovery has raised it. */
+    public static boolean precedesRecoveries(int attempt) {
+        return attempt > 0 && attempt < ATTEMPTS_PER_INCARNATION;
+    }
+
     /** Returns whether {@code laterAttempt} can follow {@code attempt} without a recovery, which adds ten times this distance. */
     public static boolean continuesAttempt(int attempt, int laterAttempt) {
         return laterAttempt >= attempt && laterAttempt - attempt < ATTEMPTS_PER_INCARNATION / 10;

@@ -258,7 +258,7 @@ class CustomerResolverTest {
                 .build();
         List<ForeignRecord> records = List.of(new ForeignRecord("br", new Location(2, "br"), resident));
         CustomerResolver resolver = new CustomerResolver("us", departed, records, INCARNATION, 0, change);
-        resolver.setReconcilingJurisdictions(isSourceReconciling ? Set.of("eu") : Set.of());
+        resolver.setOtherJurisdictions(isSourceReconciling ? Set.of("eu") : Set.of(), Set.of());
 
         resolver.resolve(false);
 
@@ -272,7 +272,7 @@ class CustomerResolverTest {
         List<ForeignRecord> records =
                 List.of(new ForeignRecord("br", new Location(1, "us"), CustomerSummary.getDefaultInstance()));
         CustomerResolver resolver = new CustomerResolver("us", prepared, records, INCARNATION, 0, change);
-        resolver.setReconcilingJurisdictions(Set.of("eu"));
+        resolver.setOtherJurisdictions(Set.of("eu"), Set.of());
 
         assertThat(resolver.resolve(false)).isEqualTo(CustomerResolver.Outcome.ARRIVED);
 

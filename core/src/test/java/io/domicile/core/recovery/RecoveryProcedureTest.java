@@ -34,7 +34,7 @@ class RecoveryProcedureTest {
                             .toList())),
             List.of());
 
-    private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), List.of(), 1);
+    private final RecoveryProcedure procedure = new RecoveryProcedure(List.of(), 1);
 
     @BeforeEach
     void setAttestation() {

@@ -92,6 +92,7 @@ class QuarantineIT {
                 .contains("moved");
         assertThat(CLUSTER.runCommand("customer", "release", digest).stderr()).contains("--yes");
         CLUSTER.runForJson("customer", "release", digest, "--yes");
+        europe.sendRequest("POST", "eu:undone/release").requireStatus(412);
         assertThat(europe.getRecord("eu:undone", "key")).isEqualTo("moved");
         assertThat(CLUSTER.readAuditLog("eu-1") + CLUSTER.readAuditLog("eu-2") + CLUSTER.readAuditLog("eu-3"))
                 .contains("\"release\"");
@@ -108,19 +109,39 @@ class QuarantineIT {
                         .stderr())
                 .contains("eu has no duplicate");
         CLUSTER.runForJson("customer", "erase-duplicate", "eu:reused", "us", "--yes");
+        String erasureId = CLUSTER.runForJson("customer", "erase", "eu:undone")
+                .required("move_id")
+                .asText();
+        ClusterExtension.waitUntil(
+                "the erasure to name the duplicate",
+                () -> CLUSTER.runCommand("move", "show", erasureId).stdout().contains("duplicate in us"));
         america.sendRequest("DELETE", "eu:undone/duplicate").requireStatus(204);
+        ClusterExtension.waitUntil(
+                "the end of the erasure",
+                () -> CLUSTER.runCommand("move", "show", erasureId, "--output=json")
+                        .stdout()
+                        .contains("\"done\""));
         ClusterExtension.waitUntil("the purge of the duplicate", () -> !hasFirstValueInUs());
         europe.moveCustomer("eu:reused", "us-1");
         assertThat(america.getRecord("eu:reused", "key")).isEqualTo("second");
     }
 
-    private void decideAmbiguousErasure() {
+    private void decideAmbiguousErasure() throws IOException {
         new Curl(CLUSTER, "us-1", "app")
                 .sendRequest("POST", "us:erased/release")
                 .requireStatus(403);
-        america.sendRequest("POST", "us:erased/release").requireStatus(200);
-        america.sendRequest("POST", "us:erased/release").requireStatus(412);
-        assertThat(america.getRecord("us:erased", "key")).isEqualTo("unclear");
+        assertThat(america.sendRequest("POST", "us:erased/release")
+                        .requireStatus(412)
+                        .body())
+                .contains("ambiguous_erasure", "unused id");
+        String exported = CLUSTER.runCommand("export", "us:erased", "--include-quarantined", "--region", "us-1")
+                .requireSuccess()
+                .stdout();
+        Path renamed =
+                Files.writeString(directory.resolve("renamed.jsonl"), exported.replace("us:erased", "us:renamed"));
+        CLUSTER.runForJson("import", renamed.toString(), "--region", "us-1");
+        CLUSTER.runForJson("customer", "erase", "us:erased", "--wait");
+        assertThat(america.getRecord("us:renamed", "key")).isEqualTo("unclear");
     }
 
     private void restoreLostCustomer(Path export) throws IOException {

@@ -267,7 +267,7 @@ class RepairIT {
 
     /** Sends the orders of {@code region recover}, and omits all that the command does afterwards. */
     private static void recoverWithoutCommand(String region, List<String> otherJurisdictions) {
-        RecoveryProcedure procedure = new RecoveryProcedure(otherJurisdictions, List.of(), System.currentTimeMillis());
+        RecoveryProcedure procedure = new RecoveryProcedure(otherJurisdictions, System.currentTimeMillis());
         try (DomicileClient client = CLUSTER.openClient(region, "admin")) {
             ClusterExtension.waitUntil("the recovery", () -> {
                 List<ShardReport> answers = client.asBlocking().getShardReports();

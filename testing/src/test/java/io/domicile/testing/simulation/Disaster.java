@@ -294,7 +294,8 @@ final class Disaster {
                     .ifPresent(move -> operator.movesAbroad.add(new MoveId(customer.digest(), move.attempt)));
             if (header != null && header.getPlacement().getErased() && random.nextBoolean()) {
                 erasedCustomers.add(customer);
-                operator.erasedDigests.add(customer.digest());
+                operator.erasures.add(
+                        new MoveId(customer.digest(), header.getPlacement().getAttempt()));
             }
         }
         for (SimulatedNode node : cluster.listNodes(jurisdiction)) {

@@ -17,7 +17,7 @@ class DiskLossDuringRecoveryTest {
     void requiresRepeatIfDiskThatWasReplacedBetweenTwoPollsLeadsReconciliation() {
         FaultScript.run(script -> {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
-            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of(), 1);
+            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), 1);
             Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
             SimulatedNode replaced = script.getNode(EU, 2);
             replaceDisk(script.getNode(EU, 1));
@@ -59,14 +59,14 @@ class DiskLossDuringRecoveryTest {
             replaceDisk(script.getNode(EU, 1));
             replaceDisk(replaced);
             script.runForMillis(3_000);
-            finishProcedure(script, new RecoveryProcedure(List.of("us", "br"), List.of(), 1));
+            finishProcedure(script, new RecoveryProcedure(List.of("us", "br"), 1));
             script.waitUntilSettled();
 
             script.cutLinks((from, to) -> from == replaced.machine || to == replaced.machine);
             replaceDisk(script.getNode(EU, 1));
             replaceDisk(replaced);
             script.runForMillis(3_000);
-            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of(), 2);
+            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), 2);
             runProcedureUntil(script, procedure, () -> procedure.getIncarnation() == 2);
             script.waitUntil(() -> getRecoveryStatus(replaced).getOrderedIncarnation() == 2);
             assertThat(getRecoveryStatus(replaced).getIncarnation()).isZero();

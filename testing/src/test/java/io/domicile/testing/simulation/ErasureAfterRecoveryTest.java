@@ -95,7 +95,7 @@ class ErasureAfterRecoveryTest {
     @Test
     void givenForeignErasureOfUnknownCustomerStartsNoMove() {
         FaultScript.runWithoutCustomer(script -> {
-            script.cluster.getRecoveryOperator(BR).foreignErasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(BR).foreignErasures.add(new MoveId(script.customer.digest(), 1));
 
             script.recoverJurisdiction(BR, restoreSnapshots(script, BR, takeSnapshots(script, BR), true));
 
@@ -172,13 +172,13 @@ class ErasureAfterRecoveryTest {
         int erasureCount = 10 * pageSize;
         FaultScript.run(FaultScript.createSettings(128 * pageSize), script -> {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
-            for (int low = 0; operator.foreignErasedDigests.size() < erasureCount; low++) {
+            for (int low = 0; operator.foreignErasures.size() < erasureCount; low++) {
                 Digest digest = new Digest(script.customer.digest().high(), low);
                 if (digest.getInitialHome() == 0) {
-                    operator.foreignErasedDigests.add(digest);
+                    operator.foreignErasures.add(new MoveId(digest, 1));
+                    script.cluster.monitor.digestsWithoutCustomer.add(digest);
                 }
             }
-            script.cluster.monitor.digestsWithoutCustomer.addAll(operator.foreignErasedDigests);
             Runnable endLoss = restoreSnapshots(script, EU, takeSnapshots(script, EU), true);
             AtomicLong maxUnappliedCount = new AtomicLong();
 

@@ -14,7 +14,6 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
-import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -182,15 +181,18 @@ class ForgottenCreationRecoveryTest {
             createCustomer(script, "new");
 
             recoverBackups(script, newer.get(US));
-            recoverBackups(script, takeBackups(script).get(EU));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
             assertThat(script.read(EU, "key")).isEqualTo("new");
             assertThat(script.cluster.getRecoveryOperator(US).listReports())
                     .flatMap(report -> report.status().getRecovery().getUnrepeatedErasuresList())
                     .containsOnly(script.customer.digest().toString());
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
             assertThat(script.read(US, "key")).isEqualTo("new");
+            script.waitForMoveReport(US, script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+
+            recoverBackups(script, takeBackups(script).get(EU));
+
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 
@@ -204,8 +206,7 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(BR));
             recoverBackups(script, takeBackups(script).get(EU));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 
@@ -221,8 +222,7 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(BR));
             recoverBackups(script, takeBackups(script).get(US));
 
-            QuarantineSteps.releaseCustomer(script, US, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(US, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, US, "new");
         });
     }
 
@@ -237,8 +237,7 @@ class ForgottenCreationRecoveryTest {
             recoverBackups(script, newer.get(US), takeBackups(script).get(BR));
             recoverBackups(script, takeBackups(script).get(EU));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 
@@ -263,8 +262,7 @@ class ForgottenCreationRecoveryTest {
             script.recoverJurisdiction(US, endLoss);
             recoverBackups(script, takeBackups(script).get(EU));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 
@@ -277,8 +275,7 @@ class ForgottenCreationRecoveryTest {
 
             recoverBackups(script, takeBackups(script).get(EU), newer.get(BR));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 

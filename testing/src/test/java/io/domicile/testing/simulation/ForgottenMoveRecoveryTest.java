@@ -198,7 +198,9 @@ class ForgottenMoveRecoveryTest {
         checkErasureFinishes(script, home);
     }
 
-    static void checkErasureFinishes(FaultScript script, int home) {
-        script.waitForMoveReport(home, startErasure(script, home), MoveState.MOVE_STATE_DONE);
+    static MoveId checkErasureFinishes(FaultScript script, int home) {
+        int attempt = startErasure(script, home);
+        script.waitForMoveReport(home, attempt, MoveState.MOVE_STATE_DONE);
+        return new MoveId(script.customer.digest(), attempt);
     }
 }

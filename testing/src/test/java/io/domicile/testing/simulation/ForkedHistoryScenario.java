@@ -110,6 +110,13 @@ final class ForkedHistoryScenario {
                 .filter(each -> script.call(each, script.createGet("key")).hasTransaction())
                 .toList();
         require(homes.size() <= 1, Invariant.ONE_HOME, () -> "jurisdictions " + homes + " serve the customer");
+        for (int jurisdiction : homes.isEmpty() ? List.<Integer>of() : JURISDICTIONS) {
+            require(
+                    RegionRecoveryTest.getFailureCode(script, jurisdiction)
+                            != FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
+                    Invariant.ONE_HOME,
+                    () -> "jurisdiction " + jurisdiction + " denies a customer who is served in " + homes);
+        }
         return homes;
     }
 
@@ -127,13 +134,9 @@ final class ForkedHistoryScenario {
     private void moveCustomer(int source) {
         int destination = (source + random.nextInt(1, JURISDICTIONS.size())) % JURISDICTIONS.size();
         decideQuarantine(destination);
-        if (RegionRecoveryTest.getFailureCode(script, destination) == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND) {
-            // It has erased the id, and accepts no customer whom the operator has released elsewhere.
-            return;
-        }
         steps.add("move from " + source + " to " + destination);
         int attempt = script.startMove(source, destination);
-        script.waitForMoveReport(source, attempt, MoveState.MOVE_STATE_DONE);
+        finishMove(source, attempt);
         Copy copy = copies.remove(source);
         removedCopies.add(copy);
         copies.put(destination, new Copy(copy.creation(), arrivalCount++));
@@ -148,17 +151,26 @@ final class ForkedHistoryScenario {
         }
     }
 
+    /** A move or an erasure is done only after every duplicate is erased. */
+    private void finishMove(int source, int attempt) {
+        JURISDICTIONS.stream()
+                .filter(each -> listReasons(each).contains(QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID))
+                .forEach(this::decideQuarantine);
+        script.waitForMoveReport(source, attempt, MoveState.MOVE_STATE_DONE);
+    }
+
     private void eraseCustomer(int home) {
         steps.add("erase in " + home);
-        ForgottenMoveRecoveryTest.checkErasureFinishes(script, home);
+        int attempt = RegionRecoveryTest.startErasure(script, home);
+        finishMove(home, attempt);
         Copy copy = copies.remove(home);
         if (copy != null) {
             erasedCreations.add(copy.creation());
         }
         for (int jurisdiction : keepsReceipts ? JURISDICTIONS : List.<Integer>of()) {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(jurisdiction);
-            (jurisdiction == home ? operator.erasedDigests : operator.foreignErasedDigests)
-                    .add(script.customer.digest());
+            (jurisdiction == home ? operator.erasures : operator.foreignErasures)
+                    .add(new MoveId(script.customer.digest(), attempt));
         }
     }
 
@@ -226,6 +238,14 @@ final class ForkedHistoryScenario {
                     script, jurisdiction, copies.remove(jurisdiction).creation());
         } else if (random.nextInt(4) == 0) {
             eraseCustomer(jurisdiction);
+        } else if (reasons.contains(QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE)) {
+            // The checks of the next step fail if this release has the id served beside its tombstone.
+            steps.add("try to release erased id in " + jurisdiction);
+            if (script.call(jurisdiction, QuarantineSteps.createRelease(script.customer))
+                    .hasFailure()) {
+                QuarantineSteps.checkAmbiguousErasure(
+                        script, jurisdiction, copies.get(jurisdiction).creation());
+            }
         } else if (reasons.contains(QuarantineReason.QUARANTINE_REASON_LOST)) {
             restoreLostCustomer(jurisdiction);
         } else {

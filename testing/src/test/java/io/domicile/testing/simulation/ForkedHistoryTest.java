@@ -18,10 +18,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForkedHistoryTest {
     private static final String COPY = "core.recovery.RestoredCopy";
     private static final String COMMANDS = "core.request.QuarantineCommands";
+    private static final int SEED_WITH_FOREIGN_TOMBSTONE = 52;
     private static final int MAX_SEARCHED_SEED = 200;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("domicile.forkedHistorySeeds", 12));
+        return LongStream.concat(
+                        LongStream.rangeClosed(1, Long.getLong("domicile.forkedHistorySeeds", 12)),
+                        LongStream.of(SEED_WITH_FOREIGN_TOMBSTONE))
+                .distinct();
     }
 
     static List<Arguments> listPlantedBugs() {

@@ -8,9 +8,11 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.testing.simulation.Environment.TraceLevel;
@@ -97,7 +99,7 @@ final class LivenessChecker {
         expectFromEveryClient(false);
     }
 
-    /** Exports each quarantined resident, and releases it, or restores it from that export, as an operator would. */
+    /** Exports each quarantined resident, and releases it, erases it, or restores it from that export, as an operator would. */
     void decideQuarantinedCustomers() {
         for (Customer customer : customers) {
             int owner = cluster.monitor.getTracker(customer).getOwner();
@@ -124,6 +126,15 @@ final class LivenessChecker {
         }
         List<StoredRecord> exported = awaitRecords(customer, QuarantineSteps.createExport(customer, false));
         PlacementTracker tracker = cluster.monitor.getTracker(customer);
+        if (Quarantine.getReasons(tracker.getLatestHeader(owner).getPlacement())
+                .contains(QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE)) {
+            Request erasure = customer.createRequest()
+                    .setStartMove(StartMove.getDefaultInstance())
+                    .build();
+            expectResponse(client, customer, erasure, _ -> tracker.getOwner() == TrackedMove.NOWHERE);
+            awaitExpectations();
+            return;
+        }
         expectResponse(
                 client,
                 customer,

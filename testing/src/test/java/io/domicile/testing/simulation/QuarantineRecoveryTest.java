@@ -18,6 +18,7 @@ import static io.domicile.testing.simulation.QuarantineSteps.eraseDuplicate;
 import static io.domicile.testing.simulation.QuarantineSteps.releaseCustomer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery has no proof to serve or to erase restored records, and an operator decides. */
 class QuarantineRecoveryTest {
@@ -126,8 +129,7 @@ class QuarantineRecoveryTest {
 
             recoverBackups(script, newer.get(US));
 
-            releaseCustomer(script, US, QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(US, "key")).isEqualTo("old");
+            QuarantineSteps.checkAmbiguousErasure(script, US, "old");
         });
     }
 
@@ -143,8 +145,120 @@ class QuarantineRecoveryTest {
 
             recoverBackups(script, afterCreation);
 
-            releaseCustomer(script, EU, QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("old");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "old");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureWithoutIncarnationDoesNotEraseEarlierCustomer(boolean hasReceipt) {
+        FaultScript.runWithoutCustomer(script -> {
+            List<Backup> older = takeBackups(script);
+            createCustomer(script, "old");
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+            script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            MoveId erasure = checkErasureFinishes(script, US);
+            replaceHistory(script, older);
+            if (hasReceipt) {
+                script.cluster.getRecoveryOperator(EU).foreignErasures.add(erasure);
+            } else {
+                RecreatedCustomerRecoveryTest.sendErasureNotice(script);
+            }
+
+            recoverBackups(script, newer.get(EU));
+
+            checkQuarantine(script, EU, QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "old");
+        });
+    }
+
+    @Test
+    void restoredTombstoneDoesNotDenyLostCustomerWithSameId() {
+        ForgottenCreationRecoveryTest.runScript((script, older) -> {
+            checkErasureFinishes(script, US);
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+            Backup beforeArrival = takeBackups(script).get(BR);
+            script.waitForMoveReport(EU, script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            recoverBackups(script, beforeArrival);
+
+            recoverBackups(script, newer.get(US));
+
+            assertThat(getHint(script, US)).isEqualTo("br");
+        });
+    }
+
+    @Test
+    void firstRecoveryRepeatsErasureWithoutIncarnation() {
+        FaultScript.run(script -> {
+            Backup beforeErasure = takeBackups(script).get(EU);
+            RecreatedCustomerRecoveryTest.sendErasureNotice(script);
+
+            recoverBackups(script, beforeErasure);
+
+            assertThat(RegionRecoveryTest.getFailureCode(script, EU))
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
+    void laterRecoveryRepeatsErasureThatEarlierOneHasStoredFromReceipt() {
+        FaultScript.runWithoutCustomer(script -> {
+            List<Backup> older = takeBackups(script);
+            createCustomer(script, "erased");
+            Backup beforeErasure = takeBackups(script).get(EU);
+            script.cluster.getRecoveryOperator(US).foreignErasures.add(checkErasureFinishes(script, EU));
+            replaceHistory(script, older);
+
+            recoverBackups(script, beforeErasure);
+
+            assertThat(RegionRecoveryTest.getFailureCode(script, EU))
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureIsDoneOnlyAfterEveryDiskHasErasedDuplicate(boolean restoresHome) {
+        ForgottenCreationRecoveryTest.runScript((script, older) -> {
+            List<Backup> newer = replaceHistory(script, older);
+            createCustomer(script, "new");
+            Backup beforeDuplicate = takeBackups(script).get(EU);
+            recoverBackups(script, newer.get(US));
+            if (restoresHome) {
+                recoverBackups(script, beforeDuplicate);
+            }
+
+            int attempt = RegionRecoveryTest.startErasure(script, EU);
+            script.runForMillis(15_000);
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("duplicate in us");
+            script.getNode(US, 2).holdDown(false);
+            script.runForMillis(5_000);
+            assertThat(script.call(US, QuarantineSteps.createDuplicateErasure(script.customer))
+                            .hasPlacement())
+                    .isTrue();
+            script.runForMillis(15_000);
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("duplicate in us");
+            script.getNode(US, 2).release();
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.listNodes(US))
+                    .noneMatch(node -> node.getDevice().containsMarker(script.customer));
+        });
+    }
+
+    @Test
+    void moveToThirdJurisdictionIsDoneOnlyAfterErasureOfDuplicate() {
+        runWithDuplicate((script, _) -> {
+            int attempt = script.startMove(EU, BR);
+            script.runForMillis(15_000);
+            assertThat(script.read(BR, "key")).isEqualTo("new");
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("duplicate in us");
+
+            eraseDuplicate(script, US, "old");
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 

@@ -76,14 +76,31 @@ final class QuarantineSteps {
         releaseCustomer(script, jurisdiction, QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE);
     }
 
-    /** Requires a duplicate whose only record has {@code expectedValue}, and erases it. */
-    static void eraseDuplicate(FaultScript script, int jurisdiction, String expectedValue) {
-        checkQuarantine(script, jurisdiction, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
-        assertThat(script.call(jurisdiction, createExport(script.customer, true))
+    /** Requires that the only record has {@code expectedValue}, and that neither a release nor a restore serves the id. */
+    static void checkAmbiguousErasure(FaultScript script, int jurisdiction, String expectedValue) {
+        assertThat(List.of(createRelease(script.customer), RecoveredHistory.createRestore(script.customer, List.of())))
+                .map(request -> script.call(jurisdiction, request).getFailure())
+                .allSatisfy(failure -> {
+                    assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+                    assertThat(failure.getDetail()).contains("ambiguous_erasure", "unused id");
+                });
+        checkQuarantine(script, jurisdiction, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
+        checkExport(script, jurisdiction, false, expectedValue);
+    }
+
+    private static void checkExport(
+            FaultScript script, int jurisdiction, boolean readsDuplicate, String expectedValue) {
+        assertThat(script.call(jurisdiction, createExport(script.customer, readsDuplicate))
                         .getScan()
                         .getRecordsList())
                 .map(record -> record.getValue().toStringUtf8())
                 .containsExactly(expectedValue);
+    }
+
+    /** Requires a duplicate whose only record has {@code expectedValue}, and erases it. */
+    static void eraseDuplicate(FaultScript script, int jurisdiction, String expectedValue) {
+        checkQuarantine(script, jurisdiction, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
+        checkExport(script, jurisdiction, true, expectedValue);
         assertThat(script.call(jurisdiction, createDuplicateErasure(script.customer))
                         .hasPlacement())
                 .isTrue();

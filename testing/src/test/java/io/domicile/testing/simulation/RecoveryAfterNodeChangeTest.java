@@ -463,7 +463,7 @@ class RecoveryAfterNodeChangeTest {
             firstNodes.forEach(node -> operator.sendOrder(node, ForcedRebuild.getDefaultInstance()));
             script.runForMillis(1_000);
 
-            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), List.of(), 1);
+            RecoveryProcedure procedure = new RecoveryProcedure(List.of("us", "br"), 1);
             assertThatThrownBy(() -> procedure.planOrder(script.cluster.scenario.topology(), operator.listReports()))
                     .hasMessageContaining("ids [" + added.nodeId + "]");
         });

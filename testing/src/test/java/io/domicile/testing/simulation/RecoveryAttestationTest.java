@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.core.recovery.AttestationCheck.RefusedException;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
@@ -68,7 +69,7 @@ class RecoveryAttestationTest {
                     .contains("do not serve: us.", WAIVER_OPTION)
                     .doesNotContain(NUMBER_OPTION);
 
-            script.cluster.getRecoveryOperator(EU).erasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).erasures.add(new MoveId(script.customer.digest(), 1));
             script.cluster.getRecoveryOperator(US).start();
             script.recoverJurisdiction(EU, endLoss);
             assertThat(script.call(EU, script.createGet("key")).getFailure().getCode())
@@ -116,7 +117,7 @@ class RecoveryAttestationTest {
         RecoveryOperator operator = script.cluster.getRecoveryOperator(jurisdiction);
         List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
         others.remove(jurisdiction);
-        RecoveryProcedure run = new RecoveryProcedure(others, List.of(), script.getNowMillis());
+        RecoveryProcedure run = new RecoveryProcedure(others, script.getNowMillis());
         run.setAttestation(attestation);
         script.waitUntil(() -> {
             ForcedRebuild order = run.planOrder(script.cluster.scenario.topology(), operator.listReports());

@@ -4,7 +4,6 @@ import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
@@ -35,9 +34,9 @@ final class RecoveryOperator {
     private static final int MAX_BLOCKED_POLL_COUNT = 15;
 
     /** The erasures that the operator's receipts and audit logs show. */
-    final List<Digest> erasedDigests = new ArrayList<>();
+    final List<MoveId> erasures = new ArrayList<>();
 
-    final List<Digest> foreignErasedDigests = new ArrayList<>();
+    final List<MoveId> foreignErasures = new ArrayList<>();
     final List<MoveId> movesAbroad = new ArrayList<>();
 
     /** The customers that were lost while the jurisdiction served, including those who were found afterwards. */
@@ -104,7 +103,7 @@ final class RecoveryOperator {
 
     /** Returns a run with a true {@code --highest-recovery}, which surveys no other jurisdiction. */
     RecoveryProcedure createAttestedRun(long wallMillis) {
-        RecoveryProcedure run = new RecoveryProcedure(List.of(), List.of(), wallMillis);
+        RecoveryProcedure run = new RecoveryProcedure(List.of(), wallMillis);
         run.setAttestation(createAttestation());
         return run;
     }
@@ -313,14 +312,14 @@ final class RecoveryOperator {
         if (procedure == null) {
             List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
             others.remove(jurisdiction);
-            procedure = new RecoveryProcedure(others, erasedDigests, cluster.environment.events.getNowMillis());
+            procedure = new RecoveryProcedure(others, cluster.environment.events.getNowMillis());
             // An operator who recovers all jurisdictions knows that the command will need the bound.
             boolean recoversAll = IntStream.range(0, Scenario.JURISDICTIONS.size())
                     .allMatch(each -> cluster.getRecoveryOperator(each).isStarted);
             procedure.setAttestation(
                     recoversAll ? createAttestation() : new Attestation(OptionalInt.empty(), true, false));
             procedure.addMovesAbroad(movesAbroad);
-            procedure.addForeignErasures(foreignErasedDigests);
+            procedure.addErasures(erasures, foreignErasures);
         }
         try {
             ForcedRebuild order = procedure.planOrder(topology, reports);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureNotice;
 import io.domicile.protocol.wire.FailureCode;
@@ -30,8 +31,7 @@ class RecreatedCustomerRecoveryTest {
 
             recoverBackups(script, takeBackups(script).get(EU));
 
-            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
-            assertThat(script.read(EU, "key")).isEqualTo("new");
+            QuarantineSteps.checkAmbiguousErasure(script, EU, "new");
         });
     }
 
@@ -56,9 +56,9 @@ class RecreatedCustomerRecoveryTest {
             }
             Backup newer = takeBackups(script).get(EU);
             script.waitForMoveReport(EU, script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            checkErasureFinishes(script, US);
-            script.cluster.getRecoveryOperator(US).erasedDigests.add(script.customer.digest());
-            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+            MoveId erasure = checkErasureFinishes(script, US);
+            script.cluster.getRecoveryOperator(US).erasures.add(erasure);
+            script.cluster.getRecoveryOperator(EU).foreignErasures.add(erasure);
             recoverBackups(script, older.toArray(Backup[]::new));
 
             recoverBackups(script, newer);
@@ -83,8 +83,8 @@ class RecreatedCustomerRecoveryTest {
         assertThat(getFailureCode(script, EU)).isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
     }
 
-    /** Leaves br in the state in which version 0.2.0 let eu create an id again. This version refuses that creation. */
-    private static void sendErasureNotice(FaultScript script) {
+    /** Gives br a notice from us without an incarnation, as releases up to 0.3.0 did. Release 0.2.0 let eu create such an id again. */
+    static void sendErasureNotice(FaultScript script) {
         SimulatedNode sender = script.getNode(US, 0);
         BorderMessage notice = BorderMessage.newBuilder()
                 .setDigestHigh(script.customer.digest().high())

@@ -295,7 +295,7 @@ class RegionRecoveryTest {
     void repeatsErasureBeforeItServes() {
         FaultScript.run(script -> {
             Runnable endLoss = restoreSnapshots(script, takeSnapshots(script), true);
-            script.cluster.getRecoveryOperator(EU).erasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).erasures.add(new MoveId(script.customer.digest(), 1));
             script.cluster.getRecoveryOperator(EU).start();
 
             script.waitUntil(() -> {
@@ -492,7 +492,7 @@ class RegionRecoveryTest {
         Runnable endSourceLoss = restoreSnapshots(script, BR, sourceSnapshots, true);
         Runnable endDestinationLoss = restoreSnapshots(script, US, destinationSnapshots, true);
         RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
-        operator.erasedDigests.add(script.customer.digest());
+        operator.erasures.add(new MoveId(script.customer.digest(), 3));
 
         operator.start();
         script.recoverJurisdiction(BR, endSourceLoss);
@@ -503,7 +503,7 @@ class RegionRecoveryTest {
     @Test
     void repeatsForeignErasureOfCustomerWhoWouldLiveHere() {
         FaultScript.run(script -> {
-            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).foreignErasures.add(new MoveId(script.customer.digest(), 1));
 
             script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
 
@@ -515,7 +515,7 @@ class RegionRecoveryTest {
     @Test
     void refusesIdThatWasCreatedAfterSnapshotAndErasedAbroad() {
         FaultScript.runWithoutCustomer(script -> {
-            script.cluster.getRecoveryOperator(EU).foreignErasedDigests.add(script.customer.digest());
+            script.cluster.getRecoveryOperator(EU).foreignErasures.add(new MoveId(script.customer.digest(), 1));
 
             script.recoverJurisdiction(EU, restoreSnapshots(script, takeSnapshots(script), true));
 
