@@ -1,5 +1,7 @@
 package io.domicile.server;
 
+import io.domicile.server.metrics.WriteStage;
+import io.domicile.server.metrics.WriteStageTimer;
 import io.domicile.storage.wal.CommitCycle;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ final class CommitPacer implements CommitCycle {
     private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
 
     private final LongConsumer commitNanosRecorder;
+    private final WriteStageTimer stageTimer;
     private final LongSupplier nanoClock;
     private final LongConsumer parker;
 
@@ -42,7 +45,14 @@ final class CommitPacer implements CommitCycle {
     /** The earliest time for which a commit of the waiting records was requested. */
     private final AtomicLong requestedNanos = new AtomicLong(NOT_REQUESTED);
 
+    /** The end of the earliest commit that no flush has followed, or {@link #NOT_REQUESTED}. */
+    private final AtomicLong unnoticedSinceNanos = new AtomicLong(NOT_REQUESTED);
+
+    /** The time from which the oldest records of the running commit allowed no further delay. */
+    private long waitStartNanos = NOT_REQUESTED;
+
     private long startNanos;
+    private long syncStartNanos;
 
     /** The earliest start of the next commit. */
     private volatile long dueNanos;
@@ -54,11 +64,13 @@ final class CommitPacer implements CommitCycle {
     private volatile @Nullable Thread parkedThread;
 
     /** {@code commitNanosRecorder} receives the duration of each commit, on the commit thread. */
-    CommitPacer(LongConsumer commitNanosRecorder) {
-        this(commitNanosRecorder, System::nanoTime, LockSupport::parkNanos);
+    CommitPacer(LongConsumer commitNanosRecorder, WriteStageTimer stageTimer) {
+        this(commitNanosRecorder, stageTimer, System::nanoTime, LockSupport::parkNanos);
     }
 
-    CommitPacer(LongConsumer commitNanosRecorder, LongSupplier nanoClock, LongConsumer parker) {
+    CommitPacer(
+            LongConsumer commitNanosRecorder, WriteStageTimer stageTimer, LongSupplier nanoClock, LongConsumer parker) {
+        this.stageTimer = stageTimer;
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
         this.parker = parker;
@@ -81,6 +93,10 @@ final class CommitPacer implements CommitCycle {
 
     @Override
     public void notifyFlush() {
+        long endNanos = unnoticedSinceNanos.get();
+        if (endNanos != NOT_REQUESTED && unnoticedSinceNanos.compareAndSet(endNanos, NOT_REQUESTED)) {
+            stageTimer.recordStage(WriteStage.LOG_NOTIFICATION, getNowNanos() - endNanos, 1);
+        }
         unparkIfDue();
     }
 
@@ -103,7 +119,7 @@ final class CommitPacer implements CommitCycle {
         while (tryPark(idleEndNanos)) {
             parkedThread = null;
         }
-        requestedNanos.set(NOT_REQUESTED);
+        waitStartNanos = requestedNanos.getAndSet(NOT_REQUESTED);
     }
 
     @Override
@@ -112,8 +128,18 @@ final class CommitPacer implements CommitCycle {
     }
 
     @Override
+    public void beginSync() {
+        syncStartNanos = getNowNanos();
+    }
+
+    @Override
     public boolean finishCommit(int recordCount) {
-        commitNanosRecorder.accept(getNowNanos() - startNanos);
+        long endNanos = getNowNanos();
+        commitNanosRecorder.accept(endNanos - startNanos);
+        stageTimer.recordStage(WriteStage.LOG_WAIT, startNanos - Math.min(startNanos, waitStartNanos), recordCount);
+        stageTimer.recordStage(WriteStage.LOG_WRITE, syncStartNanos - startNanos, recordCount);
+        stageTimer.recordStage(WriteStage.LOG_SYNC, endNanos - syncStartNanos, recordCount);
+        unnoticedSinceNanos.compareAndSet(NOT_REQUESTED, endNanos);
         intervalNanos = recordCount < MIN_RECORD_COUNT
                 ? 0
                 : Math.min(MAX_INTERVAL_NANOS, recordCount * INTERVAL_NANOS_PER_RECORD);

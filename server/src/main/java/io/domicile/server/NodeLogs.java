@@ -37,7 +37,10 @@ final class NodeLogs implements AutoCloseable {
                                             new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess)),
                                     LogSettings.DEFAULT,
                                     log.shardCount(),
-                                    new CommitPacer(nanos -> metrics.recordCommit(log.firstShardIndex(), nanos))),
+                                    new CommitPacer(
+                                            nanos -> metrics.recordCommit(log.firstShardIndex(), nanos),
+                                            metrics.getShardMeter(log.firstShardIndex())
+                                                    .getWriteStageTimer())),
                             Thread.ofPlatform().name("log-recovery")::start));
         }
     }

@@ -2,6 +2,9 @@ package io.domicile.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.ShardCosts;
+import io.domicile.server.metrics.WriteStage;
+import io.domicile.server.metrics.WriteStageTimer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +15,9 @@ class CommitPacerTest {
     private final List<Long> commitDurations = new ArrayList<>();
     private long nowNanos;
     private long flushIntervalNanos = Integer.MAX_VALUE;
-    private final CommitPacer pacer = new CommitPacer(commitDurations::add, () -> nowNanos, this::parkThread);
+    private final WriteStageTimer stageTimer = new WriteStageTimer();
+    private final CommitPacer pacer =
+            new CommitPacer(commitDurations::add, stageTimer, () -> nowNanos, this::parkThread);
 
     /** The delay of the records that each flush publishes, or null if it publishes none. */
     private Integer flushedDelayMillis;
@@ -99,6 +104,35 @@ class CommitPacerTest {
         pacer.awaitCommit();
 
         assertThat(nowNanos).isEqualTo(CommitPacer.IDLE_TIMEOUT_NANOS);
+    }
+
+    @Test
+    void timesEachStageOfTheCommittedRecords() {
+        pacer.requestCommit(2);
+        nowNanos = 6_000_000;
+        pacer.awaitCommit();
+        pacer.beginCommit();
+        nowNanos += 200_000;
+        pacer.beginSync();
+        nowNanos += 20_000_000;
+        pacer.finishCommit(7);
+        nowNanos += 400_000;
+        pacer.notifyFlush();
+        pacer.notifyFlush();
+
+        WriteStageTimer expected = new WriteStageTimer();
+        expected.recordStage(WriteStage.LOG_WAIT, 4_000_000, 7);
+        expected.recordStage(WriteStage.LOG_WRITE, 200_000, 7);
+        expected.recordStage(WriteStage.LOG_SYNC, 20_000_000, 7);
+        expected.recordStage(WriteStage.LOG_NOTIFICATION, 400_000, 1);
+        assertThat(getHistograms(stageTimer)).isEqualTo(getHistograms(expected));
+        assertThat(getHistograms(stageTimer).getWriteStages(1).getCountsList()).containsOnlyOnce(7L);
+    }
+
+    private static ShardCosts getHistograms(WriteStageTimer timer) {
+        ShardCosts.Builder costs = ShardCosts.newBuilder();
+        timer.addHistograms(costs);
+        return costs.build();
     }
 
     private void parkThread(long timeoutNanos) {

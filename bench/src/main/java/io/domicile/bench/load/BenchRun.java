@@ -221,6 +221,7 @@ public final class BenchRun implements AutoCloseable {
                 measurement.getStealCores(),
                 measurement.getDeviceBytes(),
                 measurement.computeServerCosts(),
+                measurement.computeWriteStages(),
                 measurement.collectPlacementStatistics(),
                 moveSampler.summarizeChecks(),
                 faults,

@@ -8,6 +8,7 @@ import io.domicile.bench.report.PlacementStatistics;
 import io.domicile.bench.report.ServerCosts;
 import io.domicile.bench.report.ShardInterval;
 import io.domicile.bench.report.StatisticsCollector;
+import io.domicile.bench.report.WriteStages;
 import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.Workload;
 import java.io.IOException;
@@ -130,6 +131,11 @@ final class Measurement {
                 costSamples.getFirst().join(), costSamples.getLast().join());
     }
 
+    WriteStages computeWriteStages() {
+        return WriteStages.computeStages(
+                costSamples.stream().map(CompletableFuture::join).toList());
+    }
+
     private CompletableFuture<ServerCosts.Snapshot> requestCosts() {
         CompletableFuture<ServerCosts.Snapshot> snapshot =
                 CompletableFuture.completedFuture(new ServerCosts.Snapshot(clock.getNanos(), new LinkedHashMap<>()));
@@ -160,6 +166,12 @@ final class Measurement {
                 Futures.awaitAll(futures, Math.min(remainingNanos, SAMPLE_INTERVAL_NANOS));
                 if (clock.getNanos() >= 0) {
                     sampleCpu();
+                    long windowStartNanos = RunClock.toNanos(costSamples.size() * workload.windowSeconds());
+                    if (remainingNanos > SAMPLE_INTERVAL_NANOS
+                            && endNanos > 0
+                            && clock.getNanos() >= windowStartNanos) {
+                        costSamples.add(requestCosts());
+                    }
                 } else {
                     // The measurement starts with this request, so the compiled code of clients and nodes must cover
                     // it.

@@ -39,6 +39,7 @@ public record BenchReport(
         @Nullable Double stealCores,
         @Nullable Double deviceBytesPerWrite,
         @Nullable ServerCosts serverCosts,
+        WriteStages writeStages,
         Placements placements,
         MoveChecks moveChecks,
         Faults faults,

@@ -42,6 +42,7 @@ public record RunResult(
         @Nullable Double stealCores,
         @Nullable Long deviceBytes,
         @Nullable ServerCosts serverCosts,
+        WriteStages writeStages,
         PlacementStatistics placements,
         BenchReport.MoveChecks moveChecks,
         BenchReport.Faults faults,
@@ -136,6 +137,7 @@ public record RunResult(
                 stealCores,
                 computeDeviceBytesPerWrite(results, traffic),
                 results.getFirst().serverCosts,
+                results.getFirst().writeStages,
                 placementFigures,
                 new BenchReport.MoveChecks(
                         results.stream()

@@ -12,14 +12,18 @@ public record ShardInterval(ShardStatus start, ShardStatus end) {
     /** Adds the figures that follow from the counters of the shards that answered at {@code end}. */
     public static void recordFigures(
             ServerCosts.Snapshot start, ServerCosts.Snapshot end, Map<ScaleFigure, Double> figures) {
-        List<ShardInterval> shards = streamReports(end)
-                .map(report -> new ShardInterval(
-                        findStatusOfSameProcess(start, report), report.status().orElseThrow()))
-                .toList();
+        List<ShardInterval> shards = listIntervals(start, end);
         shards.forEach(shard -> ScaleFigure.LOOP_STEP_MILLIS.recordWorst(figures, shard.findLongestStepMillis()));
         double servedCount = sumIncreases(shards, "operations_served");
         ScaleFigure.EXTRA_REQUESTS_PER_OPERATION.recordWorst(
                 figures, sumIncreases(shards, "requests") / servedCount - 1);
+    }
+
+    static List<ShardInterval> listIntervals(ServerCosts.Snapshot start, ServerCosts.Snapshot end) {
+        return streamReports(end)
+                .map(report -> new ShardInterval(
+                        findStatusOfSameProcess(start, report), report.status().orElseThrow()))
+                .toList();
     }
 
     private double findLongestStepMillis() {

@@ -35,6 +35,9 @@ final class TextReport {
                         appendRow(String.format(Locale.ROOT, "%.1f s", window.startSeconds()), window.total()));
         appendTable("stream", traffic.streams());
         appendTable("home region", traffic.regions());
+        if (!report.writeStages().total().isEmpty()) {
+            appendLine("%n%s", report.writeStages().formatText());
+        }
         appendLine("");
         appendPercentiles("Read latency", traffic.total().readLatency());
         appendPercentiles("Write latency", traffic.total().writeLatency());

@@ -13,6 +13,7 @@ import io.domicile.bench.report.LatencyBaseline;
 import io.domicile.bench.report.RunResult;
 import io.domicile.bench.report.StatisticsCollector;
 import io.domicile.bench.report.WindowRecorder;
+import io.domicile.bench.report.WriteStages;
 import io.domicile.bench.workload.RunLimits;
 import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.bench.workload.WeightedSampler;
@@ -217,6 +218,7 @@ final class ScriptedRun {
                 stealCores,
                 deviceBytes,
                 null,
+                WriteStages.computeStages(List.of()),
                 placements.getStatistics(),
                 sampler.summarizeChecks(),
                 faultRunner.summarizeFaults(),

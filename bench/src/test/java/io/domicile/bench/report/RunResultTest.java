@@ -93,6 +93,7 @@ class RunResultTest {
                 0.25,
                 1L << 30,
                 null,
+                WriteStages.computeStages(List.of()),
                 placements,
                 new BenchReport.MoveChecks(0, 0),
                 faults,

@@ -22,6 +22,7 @@ final class CostMetrics {
     private final Counter coreWaitSeconds;
     private final HistogramSnapshot.Builder stepSeconds;
     private final HistogramSnapshot.Builder stepCpuSeconds;
+    private final HistogramSnapshot.Builder writeStageSeconds;
 
     CostMetrics(PrometheusRegistry registry, NodeCosts node) {
         this.registry = registry;
@@ -37,6 +38,7 @@ final class CostMetrics {
                 registerCounter("shard_core_wait_seconds", "Time that the shard's thread waited for a core", "shard");
         stepSeconds = registerHistogram("shard_step_duration_seconds", "Wall time of the steps of the shard's loop");
         stepCpuSeconds = registerHistogram("shard_step_cpu_seconds", "CPU time of the steps of the shard's loop");
+        writeStageSeconds = registerHistogram("write_stage_duration_seconds", "Time that writes spent in each stage");
         registerCounter("core_wait_seconds", "Time that all threads waited for a core")
                 .inc(Unit.nanosToSeconds(node.getCoreWaitNanos()));
         registerCounter("allocated_bytes", "Heap allocation of the process").inc(node.getAllocatedBytes());
@@ -58,20 +60,26 @@ final class CostMetrics {
         requests.labelValues(shard, "write").inc(costs.getWriteCount());
         cycles.labelValues(shard).inc(costs.getCycleCount());
         coreWaitSeconds.labelValues(shard).inc(Unit.nanosToSeconds(costs.getCoreWaitNanos()));
-        stepSeconds.dataPoint(convertHistogram(shard, costs.getStepBoundsMicrosList(), costs.getStepCountsList()));
+        Labels labels = Labels.of("shard", shard);
+        costs.getWriteStagesList()
+                .forEach(stage -> writeStageSeconds.dataPoint(convertHistogram(
+                        labels.add("stage", stage.getStage()),
+                        costs.getCommitBoundsMicrosList(),
+                        stage.getCountsList())));
+        stepSeconds.dataPoint(convertHistogram(labels, costs.getStepBoundsMicrosList(), costs.getStepCountsList()));
         stepCpuSeconds.dataPoint(
-                convertHistogram(shard, costs.getStepBoundsMicrosList(), costs.getStepCpuCountsList()));
+                convertHistogram(labels, costs.getStepBoundsMicrosList(), costs.getStepCpuCountsList()));
     }
 
     private static HistogramDataPointSnapshot convertHistogram(
-            String shard, List<Long> boundsMicros, List<Long> counts) {
+            Labels labels, List<Long> boundsMicros, List<Long> counts) {
         ClassicHistogramBuckets.Builder buckets =
                 ClassicHistogramBuckets.builder().bucket(Double.POSITIVE_INFINITY, 0);
         for (int index = 0; index < counts.size(); index++) {
             buckets.bucket(boundsMicros.get(index) / 1e6, counts.get(index));
         }
         return HistogramDataPointSnapshot.builder()
-                .labels(Labels.of("shard", shard))
+                .labels(labels)
                 .classicHistogramBuckets(buckets.build())
                 .build();
     }

@@ -41,6 +41,7 @@ public final class ShardMeter {
 
     private final LongSupplier cpuClock;
     private final StepTimer stepTimer;
+    private final WriteStageTimer writeStageTimer = new WriteStageTimer();
     private final AtomicLongArray commitCounts = new AtomicLongArray(BUCKET_BOUNDS_MICROS.length);
     private long utilizationStartNanos = System.nanoTime();
     private long utilizationStartCpuNanos;
@@ -67,6 +68,10 @@ public final class ShardMeter {
 
     public StepTimer getStepTimer() {
         return stepTimer;
+    }
+
+    public WriteStageTimer getWriteStageTimer() {
+        return writeStageTimer;
     }
 
     public void beginPhase() {
@@ -152,6 +157,7 @@ public final class ShardMeter {
             costs.addCommitBoundsMicros(BUCKET_BOUNDS_MICROS[index]).addCommitCounts(commitCounts.get(index));
         }
         stepTimer.addHistograms(costs);
+        writeStageTimer.addHistograms(costs);
         return costs.build();
     }
 

@@ -13,6 +13,8 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
+import io.domicile.server.metrics.WriteStage;
+import io.domicile.server.metrics.WriteStageTimer;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Identity;
@@ -162,15 +164,29 @@ final class ClientSessions {
         Responder observer = responder;
         if (request.getCommandCase() == Request.CommandCase.GET_SHARD_STATUS) {
             observer = createStatusResponder(responder);
+        } else if (isSampled && request.isDataOperation() && request.isWrite()) {
+            traceWrite(request, user.role(), responder);
+            return;
         } else if (isSampled && request.isDataOperation()) {
-            LatencyRecorder latency = request.isWrite() ? writeLatency : readLatency;
             long startNanos = System.nanoTime();
             observer = response -> {
-                latency.recordDuration(System.nanoTime() - startNanos);
+                readLatency.recordDuration(System.nanoTime() - startNanos);
                 responder.respond(response);
             };
         }
         shard.receiveRequest(request, user.role(), observer);
+    }
+
+    private void traceWrite(RequestView request, Role role, Responder responder) {
+        WriteStageTimer stageTimer = metrics.getShardMeter(shardIndex).getWriteStageTimer();
+        long startNanos = System.nanoTime();
+        shard.receiveRequest(request, role, response -> {
+            long durationNanos = System.nanoTime() - startNanos;
+            writeLatency.recordDuration(durationNanos);
+            stageTimer.recordStage(WriteStage.UNTIL_RESPONSE, durationNanos, 1);
+            responder.respond(response);
+        });
+        stageTimer.recordStage(WriteStage.EVALUATION, System.nanoTime() - startNanos, 1);
     }
 
     private void auditRequest(RequestView request, Identity user, Responder responder) {

@@ -19,6 +19,9 @@ public interface CommitCycle {
 
     default void beginCommit() {}
 
+    /** Is called between a commit's last write and its sync. */
+    default void beginSync() {}
+
     /** Is called once a commit is durable. To continue the task, it makes the shard flush soon, and returns true. */
     boolean finishCommit(int recordCount);
 }

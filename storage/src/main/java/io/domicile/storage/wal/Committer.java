@@ -66,7 +66,7 @@ final class Committer {
         }
         while (awaitElements(cycle)) {
             cycle.beginCommit();
-            int recordCount = commitBatch();
+            int recordCount = commitBatch(cycle);
             if (recordCount > 0 && !cycle.finishCommit(recordCount)) {
                 return List.copyOf(advancedStreams);
             }
@@ -93,11 +93,12 @@ final class Committer {
         return false;
     }
 
-    private int commitBatch() {
+    private int commitBatch(CommitCycle cycle) {
         batchOffset = bufferOffset;
         boolean isDurable = false;
         try {
             writeBatch();
+            cycle.beginSync();
             files.syncRange(batchOffset, bufferOffset);
             isDurable = true;
         } finally {
