@@ -22,7 +22,7 @@ paths:
       description: >-
         The pages have each customer who resides here throughout the listing exactly once.
         A page can be short or empty without being the last.
-      x-role: admin
+      x-role: feed
       parameters:
         - $ref: "#/components/parameters/ListCursor"
         - $ref: "#/components/parameters/ListLimit"
@@ -358,6 +358,61 @@ paths:
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/feeds:
+    post:
+      operationId: open_feed
+      summary: Open a feed of this jurisdiction's changes
+      description: It stores nothing, so no feed needs closing. It is condition_failed before `feed enable`.
+      x-role: feed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Feed"}
+      responses:
+        "200": {$ref: "#/components/responses/FeedCursors"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+  /v1/changes:
+    get:
+      operationId: read_changes
+      summary: Read the events after a cursor, and wait up to 1 s for some
+      description: It is condition_failed while the feed is disabled, and for a cursor from before a `region recover`.
+      x-role: feed
+      parameters:
+        - $ref: "#/components/parameters/FeedCursor"
+      responses:
+        "200": {$ref: "#/components/responses/FeedPage"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+  /v1/customers/{id}/changes:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    get:
+      operationId: read_customer_changes
+      summary: Read the changes of one customer that the feed retains
+      x-role: feed
+      parameters:
+        - $ref: "#/components/parameters/AfterVersion"
+      responses:
+        "200": {$ref: "#/components/responses/CustomerChanges"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
   /v1/status:
     get:
       operationId: get_status
@@ -512,6 +567,17 @@ components:
       name: keys_only
       in: query
       schema: {type: boolean, default: false}
+    FeedCursor:
+      name: cursor
+      in: query
+      required: true
+      description: From open_feed, or from the previous page.
+      schema: {type: string}
+    AfterVersion:
+      name: after_version
+      in: query
+      description: Omits the changes up to this version.
+      schema: {type: integer, format: int64, minimum: 0}
     ListCursor:
       name: cursor
       in: query
@@ -556,6 +622,21 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/CustomerPage"}
+    FeedCursors:
+      description: One cursor for each range of customers.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/FeedCursors"}
+    FeedPage:
+      description: The events of each customer are in order. There may be none.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/FeedPage"}
+    CustomerChanges:
+      description: Consecutive changes.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/CustomerChanges"}
     ScanPage:
       description: One consistent read.
       content:
@@ -772,6 +853,61 @@ components:
         home: {type: string}
         digest: {type: string, description: Present for a quarantined customer.}
         quarantine_reasons: {type: array, items: {type: string}, description: All reasons. Absent if the customer is served.}
+    Feed:
+      type: object
+      additionalProperties: false
+      required: [from]
+      properties:
+        from: {type: string, enum: [now, snapshot]}
+        range_count: {type: integer, minimum: 1, description: "At most the number of partitions. Default and minimum: one per 256 partitions."}
+    FeedCursors:
+      type: object
+      required: [cursors]
+      properties:
+        cursors: {type: array, items: {type: string}}
+    FeedPage:
+      type: object
+      required: [events, cursor, resolved_time]
+      properties:
+        events:
+          type: array
+          items: {$ref: "#/components/schemas/FeedEvent"}
+        cursor: {type: string, description: The position after this page. It can encode a record key.}
+        resolved_time: {type: integer, format: int64, description: The pages so far have every change of the range that takes effect up to this time.}
+    CustomerChanges:
+      type: object
+      required: [events, has_gap, version, has_more]
+      properties:
+        events:
+          type: array
+          items: {$ref: "#/components/schemas/FeedEvent"}
+        has_gap: {type: boolean, description: Changes between after_version and this page are not retained.}
+        version: {type: integer, format: int64, description: The after_version of the next page.}
+        has_more: {type: boolean}
+    FeedEvent:
+      type: object
+      required: [type, digest, version, time, mutations]
+      properties:
+        type: {type: string, enum: [change, snapshot, departed]}
+        customer: {type: string, description: "Absent in a departure, and in the snapshot of a customer who cannot be read yet."}
+        digest: {type: string}
+        version: {type: integer, format: int64}
+        time: {type: integer, format: int64, description: Microseconds since the epoch.}
+        mutations:
+          type: array
+          items: {$ref: "#/components/schemas/Mutation"}
+        first: {type: boolean, description: This page of a snapshot replaces all that is known of the customer.}
+        last: {type: boolean, description: This page ends the snapshot.}
+        complete_time: {type: integer, format: int64, description: "With last: the changes up to this time supply the records that the snapshot omits."}
+        destination_jurisdiction: {type: string, description: Of a departure. Absent for an erasure.}
+    Mutation:
+      type: object
+      required: [op, key, version]
+      properties:
+        op: {type: string, enum: [put, delete]}
+        key: {type: string}
+        version: {type: integer, format: int64}
+        value_base64: {type: string, contentEncoding: base64, description: Absent for a deletion.}
     ScanPage:
       type: object
       required: [records, cursor, jurisdiction]

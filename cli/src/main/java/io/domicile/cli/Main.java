@@ -15,6 +15,7 @@ import io.domicile.cli.demo.DemoCommand;
 import io.domicile.cli.deploy.CertCommand;
 import io.domicile.cli.deploy.InitCommand;
 import io.domicile.cli.deploy.ServerCommand;
+import io.domicile.cli.feed.FeedCommand;
 import io.domicile.cli.local.LocalCommand;
 import io.domicile.cli.operator.DiskCommand;
 import io.domicile.cli.operator.HistoryCommand;
@@ -122,6 +123,7 @@ public final class Main {
                 new TransactionCommand(console),
                 new ImportCommand(console),
                 new ExportCommand(console),
+                new FeedCommand(console),
                 new StatusCommand(console),
                 new HistoryCommand(console),
                 new ConsoleCommand(console),

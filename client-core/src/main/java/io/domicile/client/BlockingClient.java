@@ -40,6 +40,22 @@ public final class BlockingClient {
         return awaitResult(() -> client.listCustomers(query));
     }
 
+    public List<String> openFeed(FeedStart start) {
+        return awaitResult(() -> client.openFeed(start));
+    }
+
+    public List<String> openFeed(FeedStart start, int rangeCount) {
+        return awaitResult(() -> client.openFeed(start, rangeCount));
+    }
+
+    public FeedPage readChanges(String cursor) {
+        return awaitResult(() -> client.readChanges(cursor));
+    }
+
+    public CustomerChanges readCustomerChanges(String customerId, long afterVersion) {
+        return awaitResult(() -> client.readCustomerChanges(customerId, afterVersion));
+    }
+
     public GetResult get(String customerId, String key) {
         return awaitResult(() -> client.get(customerId, key));
     }

@@ -3,10 +3,10 @@ package io.domicile.client;
 import io.domicile.client.internal.ListCollector;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerList;
 import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +21,7 @@ final class CustomerPager {
         this.topology = topology;
         this.sender = sender;
         this.decoder = decoder;
-        cursors = new ListCursors(topology.clusterId(), decoder.getJurisdiction());
+        cursors = new ListCursors(new CursorCodec(topology.clusterId(), decoder.getJurisdiction()));
     }
 
     CompletableFuture<CustomerPage> readPage(CustomerQuery query) {
@@ -49,11 +49,7 @@ final class CustomerPager {
     }
 
     private CompletableFuture<CustomerList> sendRequest(Request.Builder request) {
-        return sender.sendRequest(
-                () -> new Slice()
-                        .wrap(request.setIssuer(decoder.getJurisdiction())
-                                .build()
-                                .toByteArray()),
-                (response, trace) -> response.toMessage().getCustomerList());
+        return sender.sendMessage(request.setIssuer(decoder.getJurisdiction()).build())
+                .thenApply(Response::getCustomerList);
     }
 }

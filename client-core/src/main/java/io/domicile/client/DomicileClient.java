@@ -45,6 +45,7 @@ public final class DomicileClient implements AutoCloseable {
     private final RequestEncoder encoder;
     private final RequestSender sender;
     private final CustomerPager pager;
+    private final FeedReader feed;
 
     // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
     private final BiFunction<ResponseView, RequestTrace, GetResult> getDecoder;
@@ -65,6 +66,7 @@ public final class DomicileClient implements AutoCloseable {
                 clusterSecret);
         this.sender = new RequestSender(topology.getTopology(), decoder, dispatcher);
         pager = new CustomerPager(topology.getTopology(), sender, decoder);
+        feed = new FeedReader(topology.getTopology(), decoder.getJurisdiction(), sender, encoder);
         getDecoder = decoder::decodeGet;
         writeDecoder = decoder::decodeWrite;
         transactionDecoder = decoder::decodeTransaction;
@@ -143,10 +145,36 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Lists one page of this jurisdiction's customers. Continue with {@link CustomerPage#nextQuery}: the pages have each
-     * customer who resides here throughout exactly once. It can take 500 ms more than the request timeout. Needs role admin.
+     * customer who resides here throughout exactly once. It can take 500 ms more than the request timeout. Needs role admin or feed.
      */
     public CompletableFuture<CustomerPage> listCustomers(CustomerQuery query) {
         return pager.readPage(query);
+    }
+
+    /** Opens a feed with the fewest ranges, which is one per 256 partitions. */
+    public CompletableFuture<List<String>> openFeed(FeedStart start) {
+        return openFeed(start, feed.getMinRangeCount());
+    }
+
+    /**
+     * Opens a feed of this jurisdiction's changes, and returns the cursors of {@code rangeCount} disjoint ranges of customers. It
+     * stores nothing, so no feed needs closing. It fails with {@code condition_failed} before {@code feed enable}. Needs role admin or feed.
+     */
+    public CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount) {
+        return feed.openFeed(start, rangeCount);
+    }
+
+    /**
+     * Reads the events after {@code cursor}, and waits up to 1 s for some. Continue with {@link FeedPage#cursor}. After a {@code region
+     * recover}, earlier cursors fail with {@code condition_failed}. Needs role admin or feed.
+     */
+    public CompletableFuture<FeedPage> readChanges(String cursor) {
+        return feed.readPage(cursor);
+    }
+
+    /** Reads the retained changes of a customer whose versions exceed {@code afterVersion}. Needs role admin or feed. */
+    public CompletableFuture<CustomerChanges> readCustomerChanges(String customerId, long afterVersion) {
+        return feed.readCustomerChanges(customerId, afterVersion);
     }
 
     /** Reads one record, or fails with {@code record_not_found}. */

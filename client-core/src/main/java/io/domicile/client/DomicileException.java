@@ -76,6 +76,10 @@ public final class DomicileException extends RuntimeException {
         return trace;
     }
 
+    FailureCode getWireCode() {
+        return failure.getCode();
+    }
+
     DomicileException copyWithStackTrace() {
         return new DomicileException(code, failure, trace, true);
     }

@@ -87,7 +87,7 @@ public final class Operation {
         return encodedBytes;
     }
 
-    boolean isMutation() {
+    public boolean isMutation() {
         return type != OperationType.OPERATION_TYPE_GET && type != OperationType.OPERATION_TYPE_CHECK;
     }
 

@@ -33,6 +33,10 @@ final class RequestSender {
                 listener -> sendCall(ListenerCall.acquireCall().prepareRequest(requestEncoder.get(), null), listener));
     }
 
+    CompletableFuture<Response> sendMessage(Request request) {
+        return sendRequest(() -> new Slice().wrap(request.toByteArray()), (response, trace) -> response.toMessage());
+    }
+
     /** Returns the future of the request that {@code sender} sends. If that refuses an argument, the future fails. */
     <T> CompletableFuture<T> createFuture(
             BiFunction<ResponseView, RequestTrace, T> resultFactory, Consumer<ResultListener> sender) {

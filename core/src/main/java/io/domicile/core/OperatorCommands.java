@@ -14,6 +14,7 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
@@ -84,9 +85,11 @@ final class OperatorCommands {
                     < request.getGetTopology().getMinVersion()) {
                 return Response.newBuilder().setTopologyJson("");
             }
+            Topology topology = request.getGetTopology().getAcceptsNewMapFields()
+                    ? localShard.getTopology()
+                    : localShard.getTopology().withoutNewFields();
             return Response.newBuilder()
-                    .setTopologyJson(
-                            MAPPER.valueToTree(localShard.getTopology()).toString());
+                    .setTopologyJson(MAPPER.valueToTree(topology).toString());
         }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();

@@ -1,6 +1,7 @@
 package io.domicile.core;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
@@ -141,7 +142,11 @@ final class ShardComponents {
         steadyClock = new SteadyClock(clock, random, durability);
         hybridClock =
                 new HybridClock(new MedianClock(clock, localShard.getNodeId(), localShard.getRegion()), durability);
-        customers = new Customers(store, steadyClock, hybridClock);
+        customers = new Customers(
+                store,
+                steadyClock,
+                hybridClock,
+                () -> localShard.getJurisdiction().feedRetentionSeconds());
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
@@ -364,6 +369,17 @@ final class ShardComponents {
                 placementFeed,
                 new CustomerLister(
                         localShard, clock, loopScheduler, incarnations, session, partitions, customers, readIndexes),
+                new FeedService(
+                        localShard,
+                        settings,
+                        clock,
+                        counters,
+                        loopScheduler,
+                        incarnations,
+                        session,
+                        partitions,
+                        customers,
+                        tickProposer),
                 operatorCommands::execute);
     }
 

@@ -30,6 +30,12 @@ public final class Limits {
 
     public static final int MAX_LISTING_SLICES = 1_000_000;
 
+    public static final int DEFAULT_FEED_RETENTION_SECONDS = 15 * 60;
+    public static final int MAX_FEED_RETENTION_SECONDS = 7 * 24 * 3_600;
+
+    /** A cursor has a time for each of its partitions, and must fit into a URL. */
+    public static final int MAX_PARTITIONS_PER_FEED_RANGE = 256;
+
     public static final int MAX_LISTED_MOVES = 1000;
 
     /** In the list of what a move waits for: its copy has not started, because too many others are running. */

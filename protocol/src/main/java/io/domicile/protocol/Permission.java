@@ -6,8 +6,12 @@ public enum Permission {
     MONITOR,
     /** A connection of the client protocol, whose handshake reveals the topology and the cluster secret. */
     CONNECT,
-    /** Reading and writing records, and creating, locating and re-homing customers. */
+    /** Reading records, and locating customers. */
+    READ_DATA,
+    /** Also writing records, and creating and re-homing customers. */
     ACCESS_DATA,
+    /** Listing customers, and reading their changes. */
+    READ_FEED,
     /** Moves, erasure, reading the catalog, the console and the operator's commands. */
     OPERATE,
     /** Writing the catalog's records, which bypasses the validation and the audit log of the admin API. */

@@ -60,6 +60,11 @@ public final class Requests {
         return request.hasTransaction()
                 || (request.hasScan() && !request.getScan().getReadsDuplicate())
                 || request.hasRestoreRecords()
+                || !request.getReadChanges()
+                        .getWindow()
+                        .getSnapshot()
+                        .getNextKey()
+                        .isEmpty()
                 || (!request.getIdempotencyKey().isEmpty() && !request.hasCreateCustomer());
     }
 
@@ -73,15 +78,10 @@ public final class Requests {
         }
         return switch (command) {
             // A request without a known command is then refused as invalid.
-            case TRANSACTION,
-                    SCAN,
-                    PROBE,
-                    CREATE_CUSTOMER,
-                    LOCATE,
-                    REHOME,
-                    GET_TOPOLOGY,
-                    RENEW_LEASE,
-                    COMMAND_NOT_SET -> Permission.ACCESS_DATA;
+            case SCAN, PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, COMMAND_NOT_SET -> Permission.READ_DATA;
+            case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
+            case CREATE_CUSTOMER, REHOME -> Permission.ACCESS_DATA;
+            case LIST_CUSTOMERS, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             default -> Permission.OPERATE;
         };
     }

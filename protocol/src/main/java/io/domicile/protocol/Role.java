@@ -8,11 +8,25 @@ import java.util.Set;
 
 /** What the holder of a certificate may do, within the certificate's jurisdiction. Whatever is not listed is refused. */
 public enum Role {
-    APP(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA),
-    ADMIN(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE),
+    APP(Permission.MONITOR, Permission.CONNECT, Permission.READ_DATA, Permission.ACCESS_DATA),
+    ADMIN(
+            Permission.MONITOR,
+            Permission.CONNECT,
+            Permission.READ_DATA,
+            Permission.ACCESS_DATA,
+            Permission.READ_FEED,
+            Permission.OPERATE),
     /** Also replicates, and makes requests for HTTP callers after checking their role. */
-    NODE(Permission.MONITOR, Permission.CONNECT, Permission.ACCESS_DATA, Permission.OPERATE, Permission.WRITE_CATALOG),
-    MONITOR(Permission.MONITOR);
+    NODE(
+            Permission.MONITOR,
+            Permission.CONNECT,
+            Permission.READ_DATA,
+            Permission.ACCESS_DATA,
+            Permission.READ_FEED,
+            Permission.OPERATE,
+            Permission.WRITE_CATALOG),
+    MONITOR(Permission.MONITOR),
+    FEED(Permission.MONITOR, Permission.CONNECT, Permission.READ_DATA, Permission.READ_FEED);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed after the constructor.
     private final Set<Permission> permissions;

@@ -40,6 +40,7 @@ public record Topology(
      * @param version rises with every change; 0 for the initial map
      * @param replicas by partition, each list in ascending id order; empty for the initial placement
      * @param revokedUsers the applications and operators whose certificates are refused
+     * @param feedRetentionSeconds how long the change feed keeps a change; 0 if the feed is disabled
      */
     public record Jurisdiction(
             String name,
@@ -48,7 +49,10 @@ public record Topology(
             List<List<Replica>> replicas,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            List<User> revokedUsers) {
+            List<User> revokedUsers,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            int feedRetentionSeconds) {
         public Jurisdiction {
             replicas = replicas == null ? List.of() : List.copyOf(replicas);
             // Release 0.2.0 stored names of any size, which made the map too large to send.
@@ -57,7 +61,7 @@ public record Topology(
         }
 
         public Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
-            this(name, regions, version, replicas, List.of());
+            this(name, regions, version, replicas, List.of(), 0);
         }
 
         public Jurisdiction(String name, List<Region> regions) {
@@ -67,7 +71,9 @@ public record Topology(
         /** Returns the same version of this map, which also revokes {@code users}. */
         public Jurisdiction withRevokedUsers(Collection<User> users) {
             Set<User> union = new LinkedHashSet<>(revokedUsers);
-            return union.addAll(users) ? new Jurisdiction(name, regions, version, replicas, List.copyOf(union)) : this;
+            return union.addAll(users)
+                    ? new Jurisdiction(name, regions, version, replicas, List.copyOf(union), feedRetentionSeconds)
+                    : this;
         }
     }
 
@@ -200,6 +206,15 @@ public record Topology(
     public Topology withoutReplicas() {
         List<Jurisdiction> maps = jurisdictions.stream()
                 .map(map -> new Jurisdiction(map.name(), map.regions(), map.version(), List.of()))
+                .toList();
+        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
+    }
+
+    /** Returns only what a client of release 0.3.0 can parse. */
+    public Topology withoutNewFields() {
+        List<Jurisdiction> maps = jurisdictions.stream()
+                .map(map -> new Jurisdiction(map.name(), map.regions(), map.version(), map.replicas())
+                        .withRevokedUsers(map.revokedUsers()))
                 .toList();
         return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
     }

@@ -79,7 +79,8 @@ final class Addresses {
                 .map(region ->
                         region.withNodes(region.nodes().stream().map(replace).toList()))
                 .toList();
-        return new Topology.Jurisdiction(map.name(), regions, map.version(), map.replicas(), map.revokedUsers());
+        return new Topology.Jurisdiction(
+                map.name(), regions, map.version(), map.replicas(), map.revokedUsers(), map.feedRetentionSeconds());
     }
 
     /** Returns the addresses of {@code host} that this machine has, or else the first. */

@@ -206,7 +206,9 @@ public final class Acceptor {
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
                 ? startWelcome(hello)
-                        .setTopologyJson(MAPPER.valueToTree(topology).toString())
+                        .setTopologyJson(MAPPER.valueToTree(
+                                        hello.getAcceptsNewMapFields() ? topology : topology.withoutNewFields())
+                                .toString())
                         .setClusterSecret(clusterSecret)
                         .build()
                 : startWelcome(hello).build();

@@ -57,7 +57,7 @@ public final class Connector {
         private final byte[] clusterSecret;
 
         private ClusterDescription(Welcome welcome) throws IOException {
-            topology = Json.createMapper().readValue(welcome.getTopologyJson(), Topology.class);
+            topology = Json.createTopologyReader().readValue(welcome.getTopologyJson());
             clusterSecret = welcome.getClusterSecret().toByteArray();
         }
 
@@ -250,7 +250,7 @@ public final class Connector {
     }
 
     private static Hello.Builder createHello() {
-        return Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION);
+        return Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).setAcceptsNewMapFields(true);
     }
 
     private abstract class Handshake<T> extends SimpleChannelInboundHandler<ByteBuf> {

@@ -4,11 +4,13 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.ConfirmationOption;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.feed.FeedPrinter;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
 import io.domicile.cli.transfer.CustomerRestorer;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
+import io.domicile.client.CustomerChanges;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.client.Placement;
@@ -18,6 +20,7 @@ import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,6 +74,24 @@ public final class CustomerCommand {
             description = "List the ids of the resident customers. With --output json, also their versions and homes.")
     void listCustomers(@Mixin CustomerListing listing) {
         listing.printCustomers(console);
+    }
+
+    @Command(name = "changes", description = "Print the changes of a customer that the feed retains, as JSON Lines.")
+    void printChanges(
+            @Mixin CustomerOptions customer,
+            @Option(names = "--after-version", paramLabel = "VERSION", description = "Omit the changes up to VERSION.")
+                    long afterVersion) {
+        try (Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+            CustomerChanges page = new CustomerChanges(List.of(), false, afterVersion, true);
+            while (page.hasMore()) {
+                long version = page.version();
+                page = router.route(customer.id, client -> client.readCustomerChanges(customer.id, version));
+                if (page.hasGap()) {
+                    console.printProgress("The feed lacks the changes that directly follow version " + version + ".");
+                }
+                FeedPrinter.printEvents(console, page.changes());
+            }
+        }
     }
 
     @Command(name = "rehome", description = "Make another region of the jurisdiction the home. No data is copied.")

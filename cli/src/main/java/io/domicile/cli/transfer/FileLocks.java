@@ -8,11 +8,11 @@ import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps two commands from using one checkpoint or output file. A lock ends with its channel or its process. */
-final class FileLocks {
+public final class FileLocks {
     private FileLocks() {}
 
     /** Locks a sibling of {@code checkpointFile}, since each save replaces the checkpoint itself. */
-    static @Nullable FileChannel lockCheckpoint(@Nullable Path checkpointFile) throws IOException {
+    public static @Nullable FileChannel lockCheckpoint(@Nullable Path checkpointFile) throws IOException {
         if (checkpointFile == null) {
             return null;
         }

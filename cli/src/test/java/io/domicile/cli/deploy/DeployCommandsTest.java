@@ -246,7 +246,7 @@ class DeployCommandsTest {
         JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json")
                 .parseOutput();
 
-        assertThat(result.get("certificates")).hasSize(12);
+        assertThat(result.get("certificates")).hasSize(15);
         X509Certificate renewed = PemFiles.readCertificate(file);
         renewed.verify(
                 PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());

@@ -381,8 +381,11 @@ final class Router {
 
     /** Learns from a response that is neither a redirect nor {@code unavailable}. */
     private void recordLeader(Call call, Link link, ResponseView response) {
-        if ((call instanceof Probe && !call.isTrial) || call.command == Request.CommandCase.LIST_CUSTOMERS) {
-            // Any replica can confirm residence or list customers, so this says nothing about the leader.
+        if ((call instanceof Probe && !call.isTrial)
+                || call.command == Request.CommandCase.LIST_CUSTOMERS
+                || call.command == Request.CommandCase.READ_CHANGES) {
+            // Any replica can confirm residence, list customers or serve the feed, so this says nothing about the
+            // leader.
             return;
         }
         Group group = getGroup(call);

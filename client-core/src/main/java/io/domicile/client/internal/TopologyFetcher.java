@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 
 /** Asks nodes for a newer topology, one request at a time. */
 final class TopologyFetcher {
-    private static final ObjectReader READER = Json.createMapper().readerFor(Topology.class);
+    private static final ObjectReader READER = Json.createTopologyReader();
 
     private static final long MIN_SEARCH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAX_SEARCH_INTERVAL_NANOS = MILLISECONDS.toNanos(4_000);
@@ -34,7 +34,9 @@ final class TopologyFetcher {
         private Fetch(ShardAddress target, long minVersion) {
             super(
                     Request.newBuilder()
-                            .setGetTopology(TopologyQuery.newBuilder().setMinVersion(minVersion))
+                            .setGetTopology(TopologyQuery.newBuilder()
+                                    .setAcceptsNewMapFields(true)
+                                    .setMinVersion(minVersion))
                             .build(),
                     target);
         }

@@ -22,6 +22,7 @@ final class MapDraft {
     private final List<List<Replica>> replicas = new ArrayList<>();
     private final Set<Topology.User> revokedUsers;
     private final Map<Integer, Node> nodesById = new HashMap<>();
+    private int feedRetentionSeconds;
     private boolean changed;
 
     MapDraft(Topology topology, Jurisdiction original) {
@@ -29,6 +30,7 @@ final class MapDraft {
         this.original = original;
         this.regions = new ArrayList<>(original.regions());
         this.revokedUsers = new LinkedHashSet<>(original.revokedUsers());
+        feedRetentionSeconds = original.feedRetentionSeconds();
         regions.forEach(this::indexNodes);
         for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
             replicas.add(new ArrayList<>(topology.listReplicas(original, partition)));
@@ -91,6 +93,11 @@ final class MapDraft {
         changed |= revokedUsers.add(user);
     }
 
+    void setFeedRetention(int seconds) {
+        changed |= seconds != feedRetentionSeconds;
+        feedRetentionSeconds = seconds;
+    }
+
     void appendReplica(int partition, int nodeId, int region) {
         List<Replica> listed = getReplicas(partition);
         int replicaId = Math.max(listed.getLast().id() + 1, MapRanges.getFirstReplicaId(original));
@@ -125,7 +132,8 @@ final class MapDraft {
                 List.copyOf(regions),
                 version,
                 replicas.stream().map(List::copyOf).toList(),
-                List.copyOf(revokedUsers));
+                List.copyOf(revokedUsers),
+                feedRetentionSeconds);
     }
 
     private void indexNodes(Region region) {

@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's changes to a map, as pure functions. Each returns the next version of the map, or the same version if
@@ -151,6 +153,21 @@ public final class MapEdits {
         Jurisdiction map = draft.build(original.version() + 1);
         requireRevocationLimit(map);
         return map;
+    }
+
+    /** Sets how long the feed keeps a change. 0 disables it, and null enables it with its previous or the default retention. */
+    public static Jurisdiction configureFeed(
+            Topology topology, String jurisdiction, @Nullable Integer retentionSeconds) {
+        Jurisdiction map = topology.findJurisdiction(jurisdiction).orElseThrow();
+        int defaultSeconds =
+                map.feedRetentionSeconds() > 0 ? map.feedRetentionSeconds() : Limits.DEFAULT_FEED_RETENTION_SECONDS;
+        int seconds = Objects.requireNonNullElse(retentionSeconds, defaultSeconds);
+        require(
+                seconds >= 0 && seconds <= Limits.MAX_FEED_RETENTION_SECONDS,
+                "retention_seconds must be from 0 to " + Limits.MAX_FEED_RETENTION_SECONDS + ", not " + seconds);
+        MapDraft draft = new MapDraft(topology, map);
+        draft.setFeedRetention(seconds);
+        return draft.build();
     }
 
     public static void requireRevocationLimit(Jurisdiction map) {

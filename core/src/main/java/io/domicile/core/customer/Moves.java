@@ -135,6 +135,8 @@ public final class Moves {
                 move.toBuilder()
                         .setState(MoveState.MOVE_STATE_ERASING)
                         .setEpoch(epoch)
+                        .setDepartureTime(change.getHeader().getCommitTime())
+                        .setDepartureVersion(change.getHeader().getVersion())
                         .setDecisionSequence(change.getHeader().getSequence()));
     }
 

@@ -29,7 +29,33 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
+    /** Where the commit time starts in the key of a journal record. */
+    public static final int JOURNAL_TIME_OFFSET = 2;
+
+    /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
+    private static final byte JOURNAL_KIND = 'a';
+
     private SystemKeys() {}
+
+    /** The key of the {@code JournalRecord} of the change at {@code commitTime}. */
+    public static ByteString forJournal(long commitTime) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(JOURNAL_TIME_OFFSET + Long.BYTES)
+                .put(PREFIX)
+                .put(JOURNAL_KIND)
+                .putLong(commitTime)
+                .array());
+    }
+
+    public static boolean isJournalKey(ByteString key) {
+        return isSystemKey(key) && key.size() > 1 && key.byteAt(1) == JOURNAL_KIND;
+    }
+
+    /** Returns the commit time in a result of {@link #forJournal}, or 0 for any other key. */
+    public static long findJournalTime(Slice key) {
+        return key.getLength() == JOURNAL_TIME_OFFSET + Long.BYTES && isSystemKey(key) && key.getByte(1) == JOURNAL_KIND
+                ? ByteBuffer.wrap(key.getArray()).getLong(key.getOffset() + JOURNAL_TIME_OFFSET)
+                : 0;
+    }
 
     public static boolean isSystemKey(ByteString key) {
         return !key.isEmpty() && key.byteAt(0) == PREFIX;

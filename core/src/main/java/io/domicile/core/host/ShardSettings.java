@@ -80,6 +80,11 @@ public record ShardSettings(
                 (long) MAX_MOVE_WINDOW_CHUNKS * chunkBytes);
     }
 
+    /** Returns how much one step reads for the change feed. */
+    public long getFeedPageBytes() {
+        return chunkBytes / 2;
+    }
+
     /** Returns the size of the responses that await a commit, from which writes with a large result are refused. */
     public long getDeferredResponseBytes() {
         return Math.max(checkpointBytes, MIN_CHECKPOINT_BYTES) / 4;

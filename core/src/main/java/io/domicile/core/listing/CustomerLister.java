@@ -141,16 +141,11 @@ public final class CustomerLister {
                     : answer;
         }
 
-        /** The applied index of a replica with detached changes has passed changes that have not taken effect. */
         private boolean isReplicaCurrent() {
             return partition.equals(partitions.find(first))
                     && incarnation == incarnations.getCurrent()
                     && session.isSettled()
-                    && partition.isVoting()
-                    && !partition.isReconciling()
-                    && partition.getDetachedChanges().isEmpty()
-                    && partition.getGroups().stream()
-                            .allMatch(group -> group.getLeader() != null || group.isCaughtUpFollower());
+                    && partition.isCurrent();
         }
 
         private @Nullable List<Long> findCommitIndexes() {

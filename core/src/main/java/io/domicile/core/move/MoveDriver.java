@@ -443,7 +443,7 @@ public final class MoveDriver {
                     border,
                     move,
                     stream,
-                    customers.openExport(digest, resumePoints.getBase()),
+                    customers.openExport(digest, resumePoints.getBase()).omitJournal(),
                     resumePoints,
                     new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)));
             slots.addTransfer(progress.transfer);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -37,6 +39,8 @@ public final class Customers {
     private final RecordStore store;
     private final SteadyClock steadyClock;
     private final HybridClock hybridClock;
+    private final IntSupplier journalRetentionSeconds;
+    private final JournalWriter journalWriter = new JournalWriter();
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
 
     /** The number of keys of {@link #observers} by the low half of the digest. Each change searches this one array. */
@@ -50,7 +54,9 @@ public final class Customers {
 
     private record OpenImport(int generation, RecordStore.Import records, boolean isDelta) {}
 
-    public Customers(RecordStore store, SteadyClock steadyClock, HybridClock hybridClock) {
+    public Customers(
+            RecordStore store, SteadyClock steadyClock, HybridClock hybridClock, IntSupplier journalRetentionSeconds) {
+        this.journalRetentionSeconds = journalRetentionSeconds;
         this.store = store;
         this.steadyClock = steadyClock;
         this.hybridClock = hybridClock;
@@ -63,6 +69,11 @@ public final class Customers {
     public static boolean isResident(Placement placement) {
         Residence residence = placement.getResidence();
         return residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN;
+    }
+
+    /** Returns whether the customer is resident, and its header has no quarantine mark. */
+    public static boolean isServed(Placement placement) {
+        return isResident(placement) && !Quarantine.isQuarantined(placement);
     }
 
     /** Returns whether {@code record} has expired by the customer's watermark. */
@@ -93,6 +104,11 @@ public final class Customers {
 
     HybridClock getHybridClock() {
         return hybridClock;
+    }
+
+    /** Returns the value for the changes that this shard proposes now, which is 0 unless the feed is enabled. */
+    int getJournalRetentionSeconds() {
+        return journalRetentionSeconds.getAsInt();
     }
 
     /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */
@@ -294,6 +310,16 @@ public final class Customers {
                 .build()));
         forgetRecords(digest);
         store.markCustomerDamaged(digest);
+    }
+
+    /** Like {@link #apply}, but also stores the journal record that {@code committed} asks for. */
+    void applyWithJournal(HeaderView previous, ChangeView committed) {
+        if (committed.getJournalRetentionSeconds() == 0) {
+            apply(committed);
+        } else {
+            apply(journalWriter.addRecord(previous, committed));
+            journalWriter.clear();
+        }
     }
 
     /** Applies {@code committed}, whose header has a placement. */

@@ -42,6 +42,7 @@ public final class Export implements ChangeObserver {
     private long changedBytes;
     private long memoryBytes;
     private boolean omitsSystemKeys;
+    private boolean omitsJournal;
 
     /** The position of the scan, or null after its end. */
     private @Nullable ByteString nextKey = ByteString.EMPTY;
@@ -61,6 +62,12 @@ public final class Export implements ChangeObserver {
     /** Restricts the export to the keys of users. The call precedes the first read. */
     public void omitSystemKeys() {
         omitsSystemKeys = true;
+    }
+
+    /** Omits the journal, which only the feed of this jurisdiction reads. The call precedes the first read. */
+    public Export omitJournal() {
+        omitsJournal = true;
+        return this;
     }
 
     /** Returns the approximate heap size of the changed keys. */
@@ -116,7 +123,8 @@ public final class Export implements ChangeObserver {
         customers.readHeader(digest.high(), digest.low(), header);
         if (nextKey != null) {
             nextKey = scanSlice(nextKey, maxBytes, record -> {
-                if (!isExpired(record) && !hasChanged(record)) {
+                boolean isOmitted = omitsJournal && SystemKeys.findJournalTime(record.getKey()) != 0;
+                if (!isOmitted && !isExpired(record) && !hasChanged(record)) {
                     record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
                 }
                 return target.getLength() < endOffset;
@@ -154,7 +162,8 @@ public final class Export implements ChangeObserver {
     @Override
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
-            if (omitsSystemKeys && SystemKeys.isSystemKey(mutation.getKey())) {
+            if ((omitsSystemKeys && SystemKeys.isSystemKey(mutation.getKey()))
+                    || (omitsJournal && SystemKeys.isJournalKey(mutation.getKey()))) {
                 continue;
             }
             Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());

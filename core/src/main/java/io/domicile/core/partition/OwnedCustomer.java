@@ -287,7 +287,10 @@ public final class OwnedCustomer {
     }
 
     public void propose(Slice encodedChange, Completion completion) {
-        PartitionEntry entry = partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange);
+        int journalRetentionSeconds =
+                Digest.isCatalog(digestHigh, digestLow) ? 0 : customers.getJournalRetentionSeconds();
+        PartitionEntry entry =
+                partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange, journalRetentionSeconds);
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
         if (change.isClear() ? !change.getHeader().hasPlacement() : raisesGeneration) {

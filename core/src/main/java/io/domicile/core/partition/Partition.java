@@ -193,6 +193,17 @@ public final class Partition {
                                 .anyMatch(voter -> voter.getReplicaId() == replicas.getLocalId()));
     }
 
+    /**
+     * Returns whether this replica votes, and leads or closely follows all three groups. It has no detached changes, which its applied
+     * indexes would have passed without their effect.
+     */
+    public boolean isCurrent() {
+        return isVoting()
+                && !isReconciling()
+                && getDetachedChanges().isEmpty()
+                && groups.stream().allMatch(group -> group.getLeader() != null || group.isCaughtUpFollower());
+    }
+
     /** Returns whether a merge has started, as opposed to waiting for that of another partition. */
     public boolean isMergeRunning() {
         return listener.isMergeRunning(this);
@@ -208,6 +219,10 @@ public final class Partition {
 
     public ClosedTimes getClosedTimes() {
         return closedTimes;
+    }
+
+    public RecentChanges getRecentChanges() {
+        return logs.getRecentChanges();
     }
 
     public DueWork getDueWork() {

@@ -185,7 +185,7 @@ public final class PartitionApplier {
             if (!changesPlacement) {
                 header.setPlacement(previous.getPlacement()).setHasUnfinishedMoves(previous.hasUnfinishedMoves());
             }
-            customers.apply(change);
+            customers.applyWithJournal(previous, change);
         }
         for (int index = 0; index < subscribers.size(); index++) {
             subscribers.get(index).notifyChange(previous, change);

@@ -70,10 +70,15 @@ public final class PartitionEntry implements LogEntry {
     }
 
     /** Views the entry that a leader of {@code leaderTerm} proposes for {@code encodedChange}, without copying that. */
-    public PartitionEntry wrapChange(long leaderTerm, Slice encodedChange) {
+    public PartitionEntry wrapChange(long leaderTerm, Slice encodedChange, int journalRetentionSeconds) {
         prefix.clear();
         prefix.writeVarint(Entry.TERM_FIELD_NUMBER, leaderTerm);
-        prefix.writeLengthPrefix(Entry.CHANGE_FIELD_NUMBER, encodedChange.getLength());
+        prefix.writeLengthPrefix(
+                Entry.CHANGE_FIELD_NUMBER,
+                encodedChange.getLength()
+                        + ProtoWriter.computeVarintBytes(
+                                Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER, journalRetentionSeconds));
+        prefix.writeVarint(Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER, journalRetentionSeconds);
         change.wrap(body.wrap(encodedChange));
         term = leaderTerm;
         hasChange = true;

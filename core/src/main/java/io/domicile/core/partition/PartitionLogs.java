@@ -14,6 +14,7 @@ final class PartitionLogs {
 
     private final PartitionApplier applier;
     private final ClosedTimes closedTimes;
+    private final RecentChanges recentChanges = new RecentChanges();
     private final EntryPrefetcher prefetcher;
     private final Runnable logCompaction;
 
@@ -47,6 +48,10 @@ final class PartitionLogs {
             proposals[group.getHome()] =
                     new Proposals(entryIndex -> readEntry(group, entryIndex).getChange());
         }
+    }
+
+    RecentChanges getRecentChanges() {
+        return recentChanges;
     }
 
     Proposals getProposals(RaftGroup group) {
@@ -86,6 +91,7 @@ final class PartitionLogs {
             long entryIndex = ++processedIndexes[home];
             PartitionEntry entry = readEntry(group, entryIndex);
             appliedBytes += entry.getSizeBytes();
+            recentChanges.addEntry(home, entryIndex, entry);
             Tick tick = entry.getTick();
             if (tick != null) {
                 closedTimes.addTick(home, entryIndex, tick);

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Locator;
@@ -70,7 +71,8 @@ public final class CommandExecutor {
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
-        reads = new ReadExecutor(localShard, store, exports, responses);
+        reads = new ReadExecutor(
+                localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
         writes = new WriteExecutor(localShard, settings, counters, health, store, deduplicator, placements, responses);
     }
 
@@ -105,6 +107,8 @@ public final class CommandExecutor {
     void tryReads(RequestView request) {
         if (request.hasScan()) {
             reads.tryScan(request);
+        } else if (request.readsCustomerChanges()) {
+            reads.tryCustomerChanges(request);
         }
         TrialReads.readRecords(store, request);
         if (request.isWrite()) {

@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
@@ -21,16 +22,23 @@ final class ReadExecutor {
     private final RecordStore store;
     private final ResponseWriter responses;
     private final ScanPage scanPage;
+    private final CustomerChangeReader customerChanges;
     private final ExportSessions exports;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final TransactionEvaluator.RecordReader recordReader = this::readRecord;
     private long digestHigh;
     private long digestLow;
 
-    ReadExecutor(LocalShard localShard, RecordStore store, ExportSessions exports, ResponseWriter responses) {
+    ReadExecutor(
+            LocalShard localShard,
+            RecordStore store,
+            CustomerChangeReader customerChanges,
+            ExportSessions exports,
+            ResponseWriter responses) {
         jurisdictionName = Slice.copyOf(
                 ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
         this.store = store;
+        this.customerChanges = customerChanges;
         this.exports = exports;
         this.responses = responses;
         scanPage = new ScanPage(store);
@@ -39,7 +47,12 @@ final class ReadExecutor {
     /** Returns false if the request has done one step of its work, and must run again. */
     boolean executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
         if (!request.hasTransaction() && !request.hasScan()) {
-            sendPlacement(customer.getPlacement(), null, request, responder);
+            if (request.readsCustomerChanges()) {
+                responses.sendResponse(
+                        responder, request.getCallId(), customerChanges.readChanges(request.toMessage()));
+            } else {
+                sendPlacement(customer.getPlacement(), null, request, responder);
+            }
             return true;
         }
         ProtoWriter response = responses.beginResponse();
@@ -82,6 +95,10 @@ final class ReadExecutor {
         response.endMessage(resultOffset);
         responses.markResidence(placement);
         responses.sendResponse(responder, request.getCallId());
+    }
+
+    void tryCustomerChanges(RequestView request) {
+        customerChanges.readChanges(request.toMessage());
     }
 
     /** Reads the page of the request's scan, and discards it. */

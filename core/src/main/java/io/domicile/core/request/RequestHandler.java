@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Responder;
 import io.domicile.core.listing.CustomerLister;
 import io.domicile.core.partition.Customers;
@@ -82,6 +83,7 @@ public final class RequestHandler {
     private final HotCustomers hotCustomers;
     private final PlacementFeed placementFeed;
     private final CustomerLister lister;
+    private final FeedService feed;
     private final ShardCommands operatorCommands;
     private final ResponseWriter responses;
     private final Slice[] jurisdictionNames;
@@ -104,6 +106,7 @@ public final class RequestHandler {
             HotCustomers hotCustomers,
             PlacementFeed placementFeed,
             CustomerLister lister,
+            FeedService feed,
             ShardCommands operatorCommands) {
         this.localShard = localShard;
         this.counters = counters;
@@ -113,6 +116,7 @@ public final class RequestHandler {
         this.router = router;
         this.placementFeed = placementFeed;
         this.lister = lister;
+        this.feed = feed;
         this.operatorCommands = operatorCommands;
         this.executor = executor;
         this.relay = relay;
@@ -139,6 +143,11 @@ public final class RequestHandler {
             executeShardCommand(request.toMessage(), role, responder);
         } else if (request.getCommandCase() == Request.CommandCase.LIST_CUSTOMERS) {
             lister.receiveRequest(
+                    request.toMessage(),
+                    request.getRemainingMillis(),
+                    responses.bindCall(responder, request.getCallId()));
+        } else if (request.getCommandCase() == Request.CommandCase.READ_CHANGES) {
+            feed.receiveRequest(
                     request.toMessage(),
                     request.getRemainingMillis(),
                     responses.bindCall(responder, request.getCallId()));
@@ -367,7 +376,7 @@ public final class RequestHandler {
                 relay.send(
                         leader,
                         relayed,
-                        role.hasPermission(Permission.OPERATE),
+                        role.hasPermission(Permission.OPERATE) || request.readsCustomerChanges(),
                         responses.bindCall(responder, request.getCallId()));
                 return true;
             }

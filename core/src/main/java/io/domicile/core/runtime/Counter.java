@@ -20,6 +20,9 @@ public enum Counter {
     REQUESTS_RELAYED,
     REDIRECTS,
     NEIGHBORS_CONFIRMED,
+    FEED_EVENTS_SENT,
+    /** The customers that a feed has visited because it starts with snapshots, or lags behind the recent changes. */
+    FEED_CUSTOMERS_SCANNED,
     RESULTS_REPLAYED,
     FAILURES_FENCED,
     REQUEST_IDS_EXPIRED,

@@ -18,6 +18,8 @@ public enum WorkClass {
     CATCH_UP(0.1),
     MOVE(0.05),
     LISTING(0.05),
+    /** The change feed must keep up with the writes of all three homes. */
+    FEED(0.2),
 
     /** Records that were read ahead. They save time only over the following seconds, so a backlog of requests comes first. */
     CACHE_FILL(0.03),

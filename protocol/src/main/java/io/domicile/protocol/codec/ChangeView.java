@@ -22,6 +22,7 @@ public final class ChangeView {
     private long digestLow;
     private long lostChangeCount;
     private long sequenceOffset;
+    private int journalRetentionSeconds;
     private int mutationsOffset;
     private int mutationsEndOffset;
     private boolean clear;
@@ -40,6 +41,7 @@ public final class ChangeView {
         digestLow = 0;
         lostChangeCount = 0;
         sequenceOffset = 0;
+        journalRetentionSeconds = 0;
         clear = false;
         scrubbed = false;
         mutationsOffset = change.getEndOffset();
@@ -58,6 +60,8 @@ public final class ChangeView {
                 case (Change.CLEAR_FIELD_NUMBER << 3) | VARINT -> clear = reader.readBool();
                 case (Change.MUTATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> skipMutation(fieldOffset);
                 case (Change.SCRUBBED_FIELD_NUMBER << 3) | VARINT -> scrubbed = reader.readBool();
+                case (Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER << 3) | VARINT ->
+                    journalRetentionSeconds = (int) reader.readVarint();
                 case (Change.LOST_CHANGE_COUNT_FIELD_NUMBER << 3) | VARINT -> lostChangeCount = reader.readVarint();
                 case (Change.SEQUENCE_OFFSET_FIELD_NUMBER << 3) | VARINT -> sequenceOffset = reader.readVarint();
                 default -> reader.skipField(tag);
@@ -106,6 +110,10 @@ public final class ChangeView {
         return scrubbed;
     }
 
+    public int getJournalRetentionSeconds() {
+        return journalRetentionSeconds;
+    }
+
     public long getLostChangeCount() {
         return lostChangeCount;
     }
@@ -138,6 +146,13 @@ public final class ChangeView {
         writer.writeRawBytes(selectPart(encoded.getOffset(), mutationsOffset));
         writer.writeRawBytes(selectPart(mutationsEndOffset, encoded.getEndOffset()));
         writer.writeBool(Change.SCRUBBED_FIELD_NUMBER, true);
+    }
+
+    /** Writes the fields of this change, with {@code mutation} after its own. */
+    public void writeWithMutation(ProtoWriter writer, RecordView mutation) {
+        writer.writeRawBytes(selectPart(encoded.getOffset(), mutationsEndOffset));
+        mutation.writeTo(writer, Change.MUTATIONS_FIELD_NUMBER);
+        writer.writeRawBytes(selectPart(mutationsEndOffset, encoded.getEndOffset()));
     }
 
     /** Decodes {@link #getEncoded} into a message that shares none of its bytes. */

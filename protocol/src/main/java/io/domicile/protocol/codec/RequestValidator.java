@@ -11,9 +11,11 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,11 @@ public final class RequestValidator {
                 validateHome(Requests.normalizeRehome(request.toMessage()).getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
             case LIST_CUSTOMERS -> validateListing(request.toMessage());
+            case READ_CHANGES -> validateFeedPosition(request.toMessage().getReadChanges());
+            case READ_CUSTOMER_CHANGES ->
+                request.toMessage().getReadCustomerChanges().getAfterVersion() < 0
+                        ? reportInvalid("after_version must not be negative")
+                        : null;
             case COMMAND_NOT_SET -> reportInvalid("the request has no known command");
             default -> null;
         };
@@ -202,6 +209,17 @@ public final class RequestValidator {
         return last.compareTo(Requests.getDigest(request)) < 0
                 ? reportInvalid("the last digest of a listing precedes its first")
                 : null;
+    }
+
+    private static @Nullable Failure validateFeedPosition(ReadChanges command) {
+        FeedWindow window = command.getWindow();
+        boolean isValid = command.getFromTime() >= 0
+                && command.getFromTime() < (command.hasWindow() ? window.getEndTime() : Long.MAX_VALUE)
+                && window.getCustomerTime() >= 0
+                && window.getSnapshot().getTime() >= 0
+                // The successor of a key is one byte longer.
+                && window.getSnapshot().getNextKey().size() <= Limits.MAX_KEY_BYTES + 1;
+        return isValid ? null : reportInvalid("the position in the feed has an invalid time or key");
     }
 
     /** UTF-8 never contains byte 0xFF, so this check also keeps users out of the system keys. */

@@ -278,6 +278,10 @@ public final class RequestView {
         return commandNumber == Request.PROBE_FIELD_NUMBER;
     }
 
+    public boolean readsCustomerChanges() {
+        return commandNumber == Request.READ_CUSTOMER_CHANGES_FIELD_NUMBER;
+    }
+
     public boolean hasRestoreRecords() {
         return commandNumber == Request.RESTORE_RECORDS_FIELD_NUMBER;
     }
@@ -307,7 +311,8 @@ public final class RequestView {
         return hasTransaction()
                 || (hasScan() && !scan.getReadsDuplicate())
                 || hasRestoreRecords()
-                || (!idempotencyKey.isEmpty() && Requests.needsResidence(toMessage()));
+                || ((!idempotencyKey.isEmpty() || commandNumber == Request.READ_CHANGES_FIELD_NUMBER)
+                        && Requests.needsResidence(toMessage()));
     }
 
     public ScanView getScan() {

@@ -7,6 +7,7 @@ import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /v1/admin}. Every request can be repeated safely. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "action")
@@ -16,6 +17,7 @@ import java.util.Map;
     @Type(AdminRequest.RemoveNode.class),
     @Type(AdminRequest.ReplaceRegion.class),
     @Type(AdminRequest.RevokeUser.class),
+    @Type(AdminRequest.ConfigureFeed.class),
     @Type(AdminRequest.InspectNode.class),
     @Type(AdminRequest.ReadMap.class),
     @Type(AdminRequest.RetireDisk.class),
@@ -45,6 +47,9 @@ public sealed interface AdminRequest {
 
     /** Returns a {@link Topology}. */
     record RevokeUser(Topology.User user) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. A retention of 0 disables the feed, and null enables it with its previous or default one. */
+    record ConfigureFeed(@Nullable Integer retentionSeconds) implements AdminRequest {}
 
     /** Returns a {@link Topology} with the catalog's map. */
     record ReadMap() implements AdminRequest {}

@@ -14,6 +14,7 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TopologySource;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Checks, audits and executes the requests of operators, each on a virtual thread. Thread-safe. */
 public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
+    private static final long MAP_ADOPTION_TIMEOUT_MILLIS = 10_000;
 
     private final String jurisdiction;
     private final TopologySource topologySource;
@@ -128,11 +130,27 @@ public final class AdminService {
             case AdminRequest.InspectNode inspect -> inspectNode(session, inspect.node());
             case AdminRequest.RevokeUser revoke ->
                 session.updateMap(topology -> MapEdits.revokeUser(topology, revoke.user()));
+            case AdminRequest.ConfigureFeed feed -> configureFeed(session, feed.retentionSeconds());
             case AdminRequest.ReadMap _ -> session.readTopology();
             case AdminRequest.RetireDisk retire -> history.retireDisk(session, caller, retire);
             case AdminRequest.RecordRecovery recovery -> history.recordRecovery(session, caller, recovery);
             case AdminRequest.ReadHistory _ -> history.readHistory(session);
         };
+    }
+
+    /** Waits until the reachable shards have the map, so that the caller's next write is recorded. */
+    private Topology configureFeed(CatalogSession session, @Nullable Integer retentionSeconds) {
+        Topology updated =
+                session.updateMap(topology -> MapEdits.configureFeed(topology, jurisdiction, retentionSeconds));
+        long version = updated.findJurisdiction(jurisdiction).orElseThrow().version();
+        long deadlineMillis = CatalogSession.getNowMillis() + MAP_ADOPTION_TIMEOUT_MILLIS;
+        while (CatalogSession.getNowMillis() < deadlineMillis
+                && surveyor.surveyShards().join().reports().stream()
+                        .flatMap(report -> report.status().stream())
+                        .anyMatch(status -> status.getRecovery().getMapVersion() < version)) {
+            CatalogSession.pausePolling();
+        }
+        return updated;
     }
 
     private Topology addNodes(CatalogSession session, Topology known, Function<Topology, Topology.Jurisdiction> edit) {
@@ -159,7 +177,7 @@ public final class AdminService {
                 node.state() == Topology.NodeState.ACTIVE ? List.of() : Obstacles.listObstacles(topology, node, view));
     }
 
-    private static @Nullable Order describeOrder(AdminRequest request) {
+    private @Nullable Order describeOrder(AdminRequest request) {
         return switch (request) {
             case AdminRequest.AddNode add ->
                 Order.describeNodeChange("add_node", add.address().name());
@@ -168,6 +186,9 @@ public final class AdminService {
                 Order.describeNodeChange(drain.cancel() ? "cancel_drain" : "drain_node", drain.node());
             case AdminRequest.RemoveNode remove -> Order.describeNodeChange("remove_node", remove.node());
             case AdminRequest.RevokeUser revoke -> Order.describeRevocation(List.of(revoke.user()));
+            case AdminRequest.ConfigureFeed feed ->
+                Order.describeNodeChange(
+                        Objects.equals(feed.retentionSeconds(), 0) ? "disable_feed" : "enable_feed", jurisdiction);
             case AdminRequest.RetireDisk retire -> Order.describeRetirement(retire.node(), retire.diskId());
             default -> null;
         };

@@ -31,6 +31,9 @@ enum Endpoint {
     ABORT_MOVE(POST, Paths.MOVE + "/abort"),
     RELEASE_CUSTOMER(POST, Paths.CUSTOMER + "/release"),
     ERASE_DUPLICATE(DELETE, Paths.CUSTOMER + "/duplicate"),
+    OPEN_FEED(POST, "/v1/feeds"),
+    READ_CHANGES(GET, "/v1/changes"),
+    READ_CUSTOMER_CHANGES(GET, Paths.CUSTOMER + "/changes"),
     GET_STATUS(GET, "/v1/status"),
     ADMINISTER(POST, "/v1/admin"),
     GET_HEALTH(GET, "/healthz"),
@@ -80,6 +83,7 @@ enum Endpoint {
                 || this == TRANSACT
                 || this == REHOME
                 || this == START_MOVE
+                || this == OPEN_FEED
                 || this == ADMINISTER;
     }
 
@@ -99,10 +103,11 @@ enum Endpoint {
     Permission getRequiredPermission() {
         return switch (this) {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
-            case CREATE_CUSTOMER, GET_CUSTOMER, PUT_RECORD, GET_RECORD, DELETE_RECORD, SCAN, TRANSACT, REHOME ->
-                Permission.ACCESS_DATA;
-            case LIST_CUSTOMERS,
-                    ERASE_CUSTOMER,
+            // The gateway checks a transaction again, once it knows whether that writes.
+            case GET_CUSTOMER, GET_RECORD, SCAN, TRANSACT -> Permission.READ_DATA;
+            case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, REHOME -> Permission.ACCESS_DATA;
+            case LIST_CUSTOMERS, OPEN_FEED, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
+            case ERASE_CUSTOMER,
                     START_MOVE,
                     GET_MOVE,
                     ABORT_MOVE,
@@ -128,6 +133,8 @@ enum Endpoint {
             case GET_RECORD, TRANSACT -> List.of("consistency", "keep_home");
             case PUT_RECORD, DELETE_RECORD -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
+            case READ_CHANGES -> List.of("cursor");
+            case READ_CUSTOMER_CHANGES -> List.of("after_version");
             case LIST_CUSTOMERS -> List.of("cursor", "limit", "slice", "quarantined");
             case ERASE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
             default -> List.of();

@@ -55,7 +55,8 @@ final class FairExecutor implements RequestExecutor {
     @Override
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         long startNanos = System.nanoTime();
-        if (head.getEndpoint().getRequiredPermission() != Permission.ACCESS_DATA) {
+        Permission permission = head.getEndpoint().getRequiredPermission();
+        if (permission != Permission.READ_DATA && permission != Permission.ACCESS_DATA) {
             return delegate.executeRequest(caller, head, body);
         }
         if (body.length > MAX_SMALL_BYTES) {

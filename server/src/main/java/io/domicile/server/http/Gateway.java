@@ -16,6 +16,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
 import io.domicile.client.Move;
+import io.domicile.client.Operation;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
 import io.domicile.client.PlacementOptions;
@@ -24,6 +25,8 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Permission;
+import io.domicile.protocol.Role;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
@@ -63,6 +66,7 @@ final class Gateway implements RequestExecutor {
     private final NodeMetrics metrics;
     private final ConsoleSite console;
     private final AdminService admin;
+    private final FeedEndpoints feed;
 
     @RefusesNull
     record HomeJson(String home) {}
@@ -87,6 +91,7 @@ final class Gateway implements RequestExecutor {
         this.metrics = metrics;
         this.console = console;
         this.admin = admin;
+        feed = new FeedEndpoints(client);
     }
 
     @Override
@@ -97,6 +102,9 @@ final class Gateway implements RequestExecutor {
                 client.listCustomers(head.parseCustomerQuery())
                         // The encoding of a full page would hold the client's I/O thread for milliseconds.
                         .thenApplyAsync(page -> createJsonResponse(OK, CustomerPageJson.of(page)));
+            case OPEN_FEED -> feed.openFeed(body);
+            case READ_CHANGES -> feed.readChanges(head);
+            case READ_CUSTOMER_CHANGES -> feed.readCustomerChanges(head);
             case CREATE_CUSTOMER ->
                 client.createCustomer(customerId, parseHome(body), head.getOptions())
                         .thenApply(placement -> createJsonResponse(CREATED, PlacementJson.of(placement)));
@@ -117,7 +125,7 @@ final class Gateway implements RequestExecutor {
                 client.delete(customerId, head.getResourceName(), head.getCondition(), head.getOptions())
                         .thenApply(result -> createEmptyResponse(NO_CONTENT));
             case SCAN -> scanRecords(head);
-            case TRANSACT -> runTransaction(head, body);
+            case TRANSACT -> runTransaction(caller.role(), head, body);
             case REHOME -> rehomeCustomer(head, body);
             case START_MOVE -> startMove(caller, head, parseHome(body));
             case GET_MOVE ->
@@ -163,9 +171,14 @@ final class Gateway implements RequestExecutor {
                 .thenApply(page -> createJsonResponse(OK, ScanPageJson.of(page, query.keysOnly())));
     }
 
-    private CompletableFuture<FullHttpResponse> runTransaction(RequestHead head, byte[] body) {
+    private CompletableFuture<FullHttpResponse> runTransaction(Role role, RequestHead head, byte[] body) {
         TransactionJson transaction = StrictJson.parse(body, TransactionJson.class);
-        return client.transact(head.getCustomerId(), transaction.convertToOperations(), head.getOptions())
+        List<Operation> operations = transaction.convertToOperations();
+        if (!role.hasPermission(Permission.ACCESS_DATA) && operations.stream().anyMatch(Operation::isMutation)) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED, role.describeRefusal("a write", Permission.ACCESS_DATA));
+        }
+        return client.transact(head.getCustomerId(), operations, head.getOptions())
                 .thenApply(result -> createJsonResponse(OK, TransactionResultJson.of(transaction, result)));
     }
 

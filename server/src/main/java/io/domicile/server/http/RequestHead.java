@@ -34,6 +34,7 @@ final class RequestHead {
     private static final Pattern PARAMETER_WITHOUT_VALUE = Pattern.compile("(?:^|&)[^&=]++(?:&|$)");
     private static final Pattern LIMIT = Pattern.compile("[0-9]{1,9}");
     private static final Pattern EPOCH = Pattern.compile("[1-9][0-9]{0,17}");
+    private static final Pattern VERSION = Pattern.compile("[0-9]{0,18}");
     private static final int MAX_QUERY_PARAMETERS = 64;
 
     private final Endpoint endpoint;
@@ -143,6 +144,21 @@ final class RequestHead {
                 slice.isEmpty() ? ListSlice.ALL : ListSlice.parse(slice),
                 parseFlag("quarantined"),
                 getParameter("cursor"));
+    }
+
+    String requireFeedCursor() {
+        if (getParameter("cursor").isEmpty()) {
+            throw reportInvalid("query parameter cursor is required; POST /v1/feeds returns the first one");
+        }
+        return getParameter("cursor");
+    }
+
+    long parseAfterVersion() {
+        String text = getParameter("after_version");
+        if (!VERSION.matcher(text).matches()) {
+            throw reportInvalid("after_version must be a non-negative integer of at most 18 digits");
+        }
+        return text.isEmpty() ? 0 : Long.parseLong(text);
     }
 
     private int parseLimit(int defaultLimit, int maxLimit) {

@@ -12,6 +12,7 @@ import io.domicile.client.Move;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
 import io.domicile.server.json.CustomerPageJson;
+import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.ProblemJson;
@@ -70,7 +71,8 @@ class OpenApiTest {
                             .isEqualTo(
                                     switch (permission) {
                                         case MONITOR -> "monitor";
-                                        case CONNECT, ACCESS_DATA -> "app";
+                                        case CONNECT, READ_DATA, ACCESS_DATA -> "app";
+                                        case READ_FEED -> "feed";
                                         case WRITE_CATALOG ->
                                             throw new AssertionError("no endpoint may need WRITE_CATALOG");
                                         case OPERATE -> "admin";
@@ -127,6 +129,12 @@ class OpenApiTest {
                 Map.entry("Record", ScanPageJson.RecordJson.class),
                 Map.entry("CustomerPage", CustomerPageJson.class),
                 Map.entry("ListedCustomer", CustomerPageJson.CustomerJson.class),
+                Map.entry("Feed", FeedEndpoints.FeedJson.class),
+                Map.entry("FeedCursors", FeedEndpoints.CursorsJson.class),
+                Map.entry("FeedPage", FeedEndpoints.PageJson.class),
+                Map.entry("CustomerChanges", FeedEndpoints.CustomerChangesJson.class),
+                Map.entry("FeedEvent", FeedEventJson.class),
+                Map.entry("Mutation", FeedEventJson.MutationJson.class),
                 Map.entry("Move", MoveJson.class),
                 Map.entry("Receipt", ReceiptJson.class),
                 Map.entry("Holder", ReceiptJson.HolderJson.class),

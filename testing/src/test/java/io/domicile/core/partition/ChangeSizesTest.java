@@ -39,7 +39,8 @@ class ChangeSizesTest {
     private final Customers customers = new Customers(
             store,
             new SteadyClock(new LocalClock(Clock.SYSTEM, new SplittableRandom(1)), new SplittableRandom(1), null),
-            new HybridClock(null, null));
+            new HybridClock(null, null),
+            () -> 0);
 
     @Test
     void createsTheCustomerWithoutItsSummary() {

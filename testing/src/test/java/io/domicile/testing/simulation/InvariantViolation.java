@@ -25,6 +25,7 @@ final class InvariantViolation extends AssertionError {
         /** A quarantined customer is not served, does not move and keeps its records. No quarantine is needless. */
         QUARANTINE,
         LISTING,
+        FEED,
         LIVENESS,
         HISTORY
     }

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
@@ -54,6 +55,7 @@ final class Monitor {
     private final List<PlacementTracker.MoveListener> moveListeners = new ArrayList<>();
     private final Map<Integer, Integer> durableRegionsByWrite = new HashMap<>();
     private final List<ResponseListener> responseListeners = new ArrayList<>();
+    private final Map<Integer, AppliedHistory> historiesByJurisdiction = new HashMap<>();
     private final Set<Integer> jurisdictionsWithGaps = new HashSet<>();
 
     Monitor(Environment environment, List<Customer> customers) {
@@ -129,6 +131,19 @@ final class Monitor {
         for (Customer customer : customers) {
             getTracker(customer)
                     .observeRestart(machine.jurisdiction, shardName, () -> headerReader.apply(customer.digest()));
+        }
+    }
+
+    /** Returns the history of the changes that {@code jurisdiction} has applied since the first such call. */
+    AppliedHistory recordHistory(int jurisdiction) {
+        return historiesByJurisdiction.computeIfAbsent(
+                jurisdiction, _ -> new AppliedHistory(() -> allowsSequenceGaps(jurisdiction)));
+    }
+
+    void observeAppliedChange(Machine machine, ChangeView change) {
+        AppliedHistory history = historiesByJurisdiction.get(machine.jurisdiction);
+        if (history != null) {
+            history.observeChange(change);
         }
     }
 

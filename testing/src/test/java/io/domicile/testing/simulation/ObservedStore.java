@@ -27,7 +27,11 @@ import java.util.function.Predicate;
  *
  * @param allowsGaps true once a test has destroyed committed changes, so that a change may stand for lost ones
  */
-record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> observer, BooleanSupplier allowsGaps)
+record ObservedStore(
+        RecordStore delegate,
+        BiConsumer<Digest, CustomerHeader> observer,
+        Consumer<ChangeView> changeObserver,
+        BooleanSupplier allowsGaps)
         implements RecordStore {
     @Override
     public void apply(ChangeView change) {
@@ -46,6 +50,7 @@ record ObservedStore(RecordStore delegate, BiConsumer<Digest, CustomerHeader> ob
                 Invariant.COMMIT_TIME,
                 () -> "a replica raises the commit time of " + digest + " without a disaster");
         observer.accept(digest, header);
+        changeObserver.accept(change);
         delegate.apply(change);
     }
 

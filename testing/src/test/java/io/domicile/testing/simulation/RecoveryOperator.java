@@ -235,7 +235,8 @@ final class RecoveryOperator {
                 map.regions(),
                 MapRanges.getFirstVersion(formerHostIncarnation),
                 map.replicas(),
-                map.revokedUsers()));
+                map.revokedUsers(),
+                map.feedRetentionSeconds()));
         for (SimulatedNode node : nodes) {
             if (!updatedProcesses.add(new NodeProcess(node.nodeId, node.getStartCount()))) {
                 continue;

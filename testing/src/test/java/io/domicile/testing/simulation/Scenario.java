@@ -54,7 +54,7 @@ record Scenario(
             double abortProbability,
             double eraseProbability) {}
 
-    static Scenario drawScenario(RandomGenerator random) {
+    static Scenario drawScenario(RandomGenerator random, int feedRetentionSeconds) {
         MembershipPlan membership = MembershipPlan.drawPlan(random);
         ShardSettings shardSettings = new ShardSettings(
                 ShardSettings.DEFAULT.supportMillis(),
@@ -90,7 +90,7 @@ record Scenario(
                 drawElement(random, List.of(0.0, 0.2, 0.6)),
                 drawElement(random, List.of(0.0, 0.0, 0.1)));
         return new Scenario(
-                drawTopology(random),
+                FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds),
                 shardSettings,
                 storeSettings,
                 new SimulatedDisk.Settings(SimulatedDisk.Settings.DEFAULT.sectorBytes(), 50_000, maxTaskNanos),

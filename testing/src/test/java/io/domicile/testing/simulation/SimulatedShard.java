@@ -101,6 +101,7 @@ final class SimulatedShard implements Network {
                     monitor.observeHeader(machine, shardName, digest, header);
                     ClosedTimeChecker.checkHeader(environment, this, digest, header);
                 },
+                change -> monitor.observeAppliedChange(machine, change),
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction));
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         monitor.observeRestart(

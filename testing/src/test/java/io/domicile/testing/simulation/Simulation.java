@@ -2,7 +2,8 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
-import io.domicile.protocol.Topology;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.testing.history.Call;
 import io.domicile.testing.history.HistoryChecker;
 import io.domicile.testing.history.Violation;
@@ -35,13 +36,16 @@ final class Simulation {
     }
 
     private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
-    private static final double TICK_PROBABILITY = 0.25;
+    private static final double FEED_PROBABILITY = 0.25;
+    private static final List<Integer> FEED_RETENTIONS_SECONDS = List.of(1, Limits.DEFAULT_FEED_RETENTION_SECONDS);
     private static final double RESTORE_PROBABILITY = 0.15;
+    private static final int FEED_TIMEOUT_MILLIS = 60_000;
     private static final int RESTORE_FAULT_MILLIS = 3_000;
     private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
 
     private final Environment environment;
     private final Recorder recorder;
+    private List<FeedConsumer> consumers = List.of();
 
     private Simulation(Environment environment) {
         this.environment = environment;
@@ -71,7 +75,11 @@ final class Simulation {
     }
 
     private void runPhases() {
-        Scenario scenario = Scenario.drawScenario(environment.createRandom("scenario"));
+        SplittableRandom feedRandom = environment.createRandom("feed");
+        int feedRetentionSeconds = Draws.drawChance(feedRandom, FEED_PROBABILITY)
+                ? Draws.drawElement(feedRandom, FEED_RETENTIONS_SECONDS)
+                : 0;
+        Scenario scenario = Scenario.drawScenario(environment.createRandom("scenario"), feedRetentionSeconds);
         environment.trace(TraceLevel.EVENTS, scenario::toString);
         List<Customer> customers = Customer.drawCustomers(
                 environment.createRandom("customers"), scenario.load().customerCount());
@@ -95,16 +103,13 @@ final class Simulation {
         ListingChecker listing =
                 new ListingChecker(cluster, customers.getFirst().issuer());
         listing.startListing();
-        SplittableRandom tickRandom = environment.createRandom("ticks");
-        if (Draws.drawChance(tickRandom, TICK_PROBABILITY)) {
-            ClosedTimeChecker.scheduleRequests(
-                    cluster, tickRandom.nextInt(Topology.REGION_COUNT), scenario.durationMillis());
-        }
+        consumers = feedRetentionSeconds > 0 ? FeedConsumer.scheduleConsumers(cluster, feedRandom) : List.of();
         environment.events.runForMillis(scenario.durationMillis());
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
         workload.stop();
         listing.stop();
+        pauseConsumers(true);
         operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
@@ -151,6 +156,8 @@ final class Simulation {
                 violations.isEmpty(),
                 Invariant.HISTORY,
                 () -> violations.getFirst().toString());
+        pauseConsumers(false);
+        consumers.forEach(consumer -> awaitFeed(cluster, liveness, consumer));
     }
 
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
@@ -178,9 +185,11 @@ final class Simulation {
             }
         }
         workload.startWorkers();
+        pauseConsumers(false);
         faults.resumeFaults();
         environment.events.runForMillis(cluster.scenario.durationMillis());
         workload.stop();
+        pauseConsumers(true);
         faults.healAll();
         liveness.awaitSettledCluster();
     }
@@ -193,12 +202,28 @@ final class Simulation {
                 .toList();
         faults.resumeFaults();
         environment.events.runForMillis(RESTORE_FAULT_MILLIS / 2);
+        pauseConsumers(false);
         checkers.forEach(RestoreChecker::start);
         environment.events.runForMillis(RESTORE_FAULT_MILLIS);
         faults.healAll();
         checkers.forEach(checker -> liveness.waitUntilResolved(RESTORE_TIMEOUT_MILLIS, checker::findObstacle));
+        pauseConsumers(true);
         liveness.awaitSettledCluster();
         liveness.awaitEqualReplicas();
+    }
+
+    /** A cluster with a waiting request is not settled. */
+    private void pauseConsumers(boolean paused) {
+        consumers.forEach(consumer -> consumer.setPaused(paused));
+    }
+
+    private static void awaitFeed(Cluster cluster, LivenessChecker liveness, FeedConsumer consumer) {
+        for (Customer customer : cluster.monitor.customers) {
+            List<StoredRecord> records = cluster.monitor.getTracker(customer).getOwner() == consumer.jurisdiction
+                    ? liveness.awaitRecords(customer)
+                    : null;
+            liveness.waitUntilResolved(FEED_TIMEOUT_MILLIS, () -> consumer.findDifference(customer, records));
+        }
     }
 
     private void checkLogLine(String line) {

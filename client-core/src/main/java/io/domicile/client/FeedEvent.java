@@ -1,0 +1,67 @@
+package io.domicile.client;
+
+import io.domicile.protocol.Digest;
+import java.util.List;
+import java.util.Optional;
+
+/** An event of a change feed. Those of one customer are in order. Times are in microseconds since the epoch. */
+public sealed interface FeedEvent {
+    /** Returns the customer's digest, which is its only name after its departure. */
+    Digest digest();
+
+    /** Returns the customer's version at {@link #time}. */
+    long version();
+
+    long time();
+
+    /**
+     * A put or a deletion.
+     *
+     * @param value empty for a deletion
+     */
+    record Mutation(Contents key, Optional<Contents> value, long version) {}
+
+    /** One committed write. */
+    record Change(Digest digest, String customerId, long version, long time, List<Mutation> mutations)
+            implements FeedEvent {
+        /** Omits the id. */
+        @Override
+        public String toString() {
+            return "Change[digest=" + digest + ", version=" + version + ", time=" + time + "]";
+        }
+    }
+
+    /**
+     * One page of a customer's records as of {@code time}. The pages omit the records that a later change has written or deleted.
+     *
+     * <p>A first page without a {@code customerId} has no records and time 0. It means that the customer cannot be read yet, for
+     * example during a quarantine, and that another snapshot or a departure follows.
+     *
+     * @param isFirst everything that earlier events have said about the customer must be discarded
+     * @param completeTime on the last page: the changes up to this time supply all omitted records; otherwise 0
+     */
+    record Snapshot(
+            Digest digest,
+            Optional<String> customerId,
+            long version,
+            long time,
+            List<Mutation> mutations,
+            boolean isFirst,
+            boolean isLast,
+            long completeTime)
+            implements FeedEvent {
+        /** Omits the id. */
+        @Override
+        public String toString() {
+            return "Snapshot[digest=" + digest + ", version=" + version + ", time=" + time + "]";
+        }
+    }
+
+    /**
+     * The customer has left the jurisdiction, or was erased, and with it any changes that were not read yet. It can be repeated.
+     *
+     * @param destinationJurisdiction empty for an erasure
+     */
+    record Departure(Digest digest, long version, long time, Optional<String> destinationJurisdiction)
+            implements FeedEvent {}
+}

@@ -1,0 +1,137 @@
+package io.domicile.client.internal;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.FeedCursor;
+import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.protocol.wire.ReadChanges;
+import io.domicile.protocol.wire.Request;
+import java.util.stream.LongStream;
+
+/**
+ * A mutable {@link FeedCursor}. A reader visits the partitions of its range in rounds, and reads one window of each. Every partition
+ * has its own time, so a shard whose clock is ahead or behind delays no other's events.
+ */
+public final class FeedPosition {
+    private final FeedCursor.Builder cursor;
+    private final long[] fromTimes;
+    private final long[] minEndTimes;
+
+    /** {@code start} is a cursor that {@link #isValid}. */
+    FeedPosition(FeedCursor start) {
+        cursor = start.toBuilder();
+        fromTimes = new long[start.getFromTimeDeltasCount()];
+        minEndTimes = new long[fromTimes.length];
+        for (int offset = 0; offset < fromTimes.length; offset++) {
+            fromTimes[offset] = (offset == 0 ? 0 : fromTimes[offset - 1]) + start.getFromTimeDeltas(offset);
+            minEndTimes[offset] = fromTimes[offset] + start.getMinEndOffsets(offset);
+        }
+    }
+
+    public static boolean isValid(FeedCursor cursor, Topology topology) {
+        int count = cursor.getFromTimeDeltasCount();
+        return cursor.getPartitionCount() == topology.partitionCount()
+                && cursor.getMinEndOffsetsCount() == count
+                && cursor.getFirstPartition() >= 0
+                && cursor.getFirstPartition() <= topology.partitionCount() - count
+                && cursor.getNextOffset() >= 0
+                && cursor.getNextOffset() < count
+                && (!cursor.hasWindow()
+                        || topology.getPartition(getDigest(cursor.getWindow()))
+                                == cursor.getFirstPartition() + cursor.getNextOffset());
+    }
+
+    /** Returns the start of the range from {@code firstPartition} on, which has one element of {@code fromTimes} per partition. */
+    static FeedCursor createCursor(Topology topology, int incarnation, int firstPartition, long[] fromTimes) {
+        FeedCursor.Builder cursor = FeedCursor.newBuilder()
+                .setIncarnation(incarnation)
+                .setPartitionCount(topology.partitionCount())
+                .setFirstPartition(firstPartition)
+                .setStartTime(LongStream.of(fromTimes).max().orElseThrow());
+        return encodeTimes(cursor, fromTimes, fromTimes);
+    }
+
+    FeedCursor toCursor() {
+        return encodeTimes(cursor, fromTimes, minEndTimes);
+    }
+
+    /** Returns the number of partitions that remain in this round, the current one included. */
+    int countRemainingPartitions() {
+        return fromTimes.length - cursor.getNextOffset();
+    }
+
+    boolean isAtRoundStart() {
+        return cursor.getNextOffset() == 0 && !cursor.hasWindow();
+    }
+
+    /** Returns the next request of the partition that is {@code distance} after the current one. It has no issuer. */
+    Request.Builder createRequest(Topology topology, int distance) {
+        int offset = cursor.getNextOffset() + distance;
+        ReadChanges.Builder command = ReadChanges.newBuilder()
+                .setIncarnation(cursor.getIncarnation())
+                .setFromTime(fromTimes[offset])
+                .setMinEndTime(minEndTimes[offset]);
+        Digest first = topology.getFirstDigest(cursor.getFirstPartition() + offset);
+        if (distance == 0 && cursor.hasWindow()) {
+            command.setWindow(cursor.getWindow());
+            first = getDigest(cursor.getWindow());
+        }
+        return Request.newBuilder()
+                .setDigestHigh(first.high())
+                .setDigestLow(first.low())
+                .setReadChanges(command);
+    }
+
+    /** Advances past {@code page}, which answers the request of the current partition. */
+    void passPage(ChangePage page) {
+        FeedWindow window = page.getWindow();
+        if (!page.getEndsWindow()) {
+            cursor.setWindow(window);
+            return;
+        }
+        int offset = cursor.getNextOffset();
+        if (fromTimes[offset] == 0) {
+            cursor.setStartTime(Math.max(cursor.getStartTime(), window.getEndTime()));
+        }
+        fromTimes[offset] = window.getEndTime();
+        minEndTimes[offset] = Math.max(window.getEndTime(), window.getNextMinEndTime());
+        long resolvedTime =
+                Math.min(window.getResolvedTime(), offset == 0 ? Long.MAX_VALUE : cursor.getRoundResolvedTime());
+        boolean wasLongSearch = cursor.hasWindow() && window.getScansIndex();
+        cursor.clearWindow().clearNextOffset().clearRoundResolvedTime();
+        if (offset == fromTimes.length - 1) {
+            cursor.clearRestartOffset();
+            if (resolvedTime >= Math.max(cursor.getStartTime(), cursor.getResolvedTime())) {
+                cursor.setResolvedTime(resolvedTime);
+            }
+        } else if (wasLongSearch && offset >= cursor.getRestartOffset()) {
+            // A round of such searches can take so long that the first partitions would need one again, for ever.
+            cursor.setRestartOffset(offset + 1);
+        } else {
+            cursor.setNextOffset(offset + 1).setRoundResolvedTime(resolvedTime);
+        }
+    }
+
+    /** Makes an unfinished snapshot start again, which needs no key. Returns false if the position has no key. */
+    boolean tryRemoveKey() {
+        if (cursor.getWindow().getSnapshot().getNextKey().isEmpty()) {
+            return false;
+        }
+        cursor.getWindowBuilder().getSnapshotBuilder().clearNextKey();
+        return true;
+    }
+
+    private static FeedCursor encodeTimes(FeedCursor.Builder cursor, long[] fromTimes, long[] minEndTimes) {
+        cursor.clearFromTimeDeltas().clearMinEndOffsets();
+        for (int offset = 0; offset < fromTimes.length; offset++) {
+            cursor.addFromTimeDeltas(fromTimes[offset] - (offset == 0 ? 0 : fromTimes[offset - 1]))
+                    .addMinEndOffsets(minEndTimes[offset] - fromTimes[offset]);
+        }
+        return cursor.build();
+    }
+
+    private static Digest getDigest(FeedWindow window) {
+        return new Digest(window.getDigestHigh(), window.getDigestLow());
+    }
+}

@@ -1,0 +1,256 @@
+package io.domicile.core.feed;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.Damage;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
+import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.protocol.wire.JournalKind;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.SnapshotPosition;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the events of customers to one page, and advances its window. The page is sent in the step that reads it.
+ *
+ * <p>Each journal record names the time of its predecessor. While that chain is intact, the reader gets changes. Where it is
+ * broken, the reader gets a snapshot as of a change in the window, so the chain continues from there. A snapshot omits the
+ * records that later changes have written, and those changes complete it. If no such change is known, the snapshot is
+ * <em>postponed</em>: the reader gets only an empty first page, and the next window finds the same break.
+ */
+final class PageWriter {
+    /** Finding a customer's records takes about as long as copying this many bytes. */
+    private static final int CUSTOMER_OVERHEAD_BYTES = 256;
+
+    private final Customers customers;
+    private final JournalReader journal;
+    private final long fromTime;
+    private final long endTime;
+    private final FeedWindow.Builder window;
+    private final ChangePage.Builder page = ChangePage.newBuilder();
+    private final HeaderView header = new HeaderView();
+    private long remainingBytes;
+    private Digest digest;
+
+    PageWriter(Customers customers, long fromTime, FeedWindow window, long maxBytes) {
+        this.customers = customers;
+        this.fromTime = fromTime;
+        this.window = window.toBuilder();
+        journal = new JournalReader(customers.getStore());
+        endTime = window.getEndTime();
+        remainingBytes = maxBytes;
+        digest = new Digest(window.getDigestHigh(), window.getDigestLow());
+    }
+
+    /** Returns a writer at the same position, whose page can be discarded. */
+    PageWriter copyForTrial() {
+        return new PageWriter(customers, fromTime, buildWindow(), remainingBytes);
+    }
+
+    /** Returns the first customer who is not finished. */
+    Digest getDigest() {
+        return digest;
+    }
+
+    boolean isFull() {
+        return remainingBytes <= 0;
+    }
+
+    /** Declares the customers before {@code next} as finished. */
+    void skipTo(Digest next) {
+        if (!next.equals(digest)) {
+            digest = next;
+            window.clearCustomerTime().clearSnapshot();
+        }
+    }
+
+    ChangePage.Builder finishPage() {
+        return page.setWindow(buildWindow());
+    }
+
+    /**
+     * Writes the remaining events of the customer at {@link #getDigest}. Returns false if the page is full before their end,
+     * or if the customer awaits a repair.
+     */
+    boolean writeCustomer() {
+        customers.readHeader(digest.high(), digest.low(), header);
+        if (fromTime != 0 && header.getCommitTime() <= fromTime) {
+            return true;
+        } else if (!Customers.isResident(header.getPlacement())) {
+            writeDeparture();
+            return true;
+        }
+        Damage damage = customers.findDamage(digest);
+        if (!Customers.isServed(header.getPlacement()) || (damage != null && damage.isUnrepairable())) {
+            postponeSnapshot();
+            return true;
+        }
+        remainingBytes -= CUSTOMER_OVERHEAD_BYTES;
+        try {
+            return damage == null && writeResident();
+        } catch (DamagedCustomerException _) {
+            return false;
+        }
+    }
+
+    private boolean writeResident() {
+        do {
+            long knownTime = Math.max(fromTime, window.getCustomerTime());
+            if (window.hasSnapshot()) {
+                writeSnapshotPage();
+            } else if (knownTime == 0) {
+                startSnapshotAtEnd();
+            } else {
+                writeChanges(knownTime);
+            }
+            if (!window.hasSnapshot() && window.getCustomerTime() >= Math.min(endTime, header.getCommitTime())) {
+                return true;
+            }
+        } while (!isFull());
+        return false;
+    }
+
+    /** Follows the chain from {@code knownTime} to the end of the window or of the page, or to a break. */
+    private void writeChanges(long knownTime) {
+        ByteString customerId = journal.readCustomerId(digest);
+        window.setCustomerTime(knownTime);
+        List<JournalReader.Entry> breaks = new ArrayList<>(1);
+        journal.visitEntries(digest, knownTime, entry -> {
+            if (entry.followsTime(window.getCustomerTime()) && entry.time() > endTime) {
+                window.setCustomerTime(endTime);
+                return false;
+            } else if (!entry.followsTime(window.getCustomerTime()) || entry.isExpired(header)) {
+                return !breaks.add(entry);
+            }
+            if (entry.record().getMutationsCount() > 0) {
+                page.addEvents(entry.toEvent(digest, customerId));
+            }
+            remainingBytes -= entry.sizeBytes();
+            window.setCustomerTime(entry.time());
+            return entry.time() < header.getCommitTime() && !isFull();
+        });
+        long time = window.getCustomerTime();
+        if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
+            startSnapshot(breaks.isEmpty() ? null : breaks.getFirst(), customerId);
+        }
+    }
+
+    /** {@code next} is the first entry after a break. */
+    private void startSnapshot(JournalReader.@Nullable Entry next, ByteString customerId) {
+        if (next == null
+                || next.time() > endTime
+                || next.isExpired(header)
+                || next.record().getKind() == JournalKind.JOURNAL_KIND_CHANGE) {
+            startSnapshotAtEnd();
+        } else if (next.isCreation()) {
+            addEvent(createSnapshotEvent(next.time(), next.record().getVersion())
+                    .setCustomerId(customerId)
+                    .setFirst(true)
+                    .setLast(true)
+                    .setCompleteTime(next.time()));
+            window.setCustomerTime(next.time());
+        } else {
+            startSnapshotAt(next.time(), next.record().getVersion());
+        }
+    }
+
+    /** Starts a snapshot as of the customer's last change in the window, or finishes the customer without one. */
+    private void startSnapshotAtEnd() {
+        if (header.getCommitTime() <= endTime) {
+            startSnapshotAt(header.getCommitTime(), header.getVersion());
+            return;
+        }
+        JournalReader.Entry next = journal.findEntry(digest, endTime);
+        if (next != null && next.followsTime(endTime) && !next.isExpired(header)) {
+            startSnapshotAt(next.record().getPreviousTime(), next.getPreviousVersion());
+            return;
+        }
+        if (next == null || !next.isCreation()) {
+            postponeSnapshot();
+        }
+        window.setCustomerTime(endTime);
+    }
+
+    private void startSnapshotAt(long time, long version) {
+        window.setSnapshot(
+                SnapshotPosition.newBuilder().setTime(time).setVersion(version).setCompleteTime(time));
+    }
+
+    private void postponeSnapshot() {
+        addEvent(createSnapshotEvent(0, 0).setFirst(true));
+        window.setNextMinEndTime(Math.max(window.getNextMinEndTime(), header.getCommitTime()));
+    }
+
+    private void writeSnapshotPage() {
+        SnapshotPosition snapshot = window.getSnapshot();
+        ChangeEvent.Builder event = createSnapshotEvent(snapshot.getTime(), snapshot.getVersion())
+                .setCustomerId(journal.readCustomerId(digest))
+                .setFirst(snapshot.getNextKey().isEmpty());
+        RecordStore.ScannedSlice slice = customers
+                .getStore()
+                .scanSlice(digest, snapshot.getNextKey(), 0, Math.max(1, remainingBytes), record -> {
+                    boolean isUserRecord = !SystemKeys.isSystemKey(record.getKey());
+                    if (isUserRecord && record.getVersion() <= snapshot.getVersion()) {
+                        event.addMutations(record.toMessage());
+                    }
+                    return isUserRecord;
+                });
+        remainingBytes -= slice.scannedBytes();
+        long completeTime = header.getVersion() == snapshot.getVersion()
+                ? snapshot.getCompleteTime()
+                : Math.max(snapshot.getCompleteTime(), header.getCommitTime());
+        ByteString nextKey = slice.nextKey();
+        if (nextKey == null || SystemKeys.isSystemKey(nextKey)) {
+            event.setLast(true).setCompleteTime(completeTime);
+            window.clearSnapshot().setCustomerTime(snapshot.getTime());
+        } else {
+            window.setSnapshot(snapshot.toBuilder().setNextKey(nextKey).setCompleteTime(completeTime));
+        }
+        page.addEvents(event);
+    }
+
+    /** A departure beyond the window is reported too, because it has erased the changes within. */
+    private void writeDeparture() {
+        for (Move move : header.getPlacement().getMovesList().reversed()) {
+            if (move.getDepartureTime() > (fromTime == 0 ? endTime : fromTime)) {
+                addEvent(createEvent(ChangeEventType.CHANGE_EVENT_TYPE_DEPARTED)
+                        .setTime(move.getDepartureTime())
+                        .setVersion(move.getDepartureVersion())
+                        .setDestinationJurisdiction(move.getDestinationJurisdiction()));
+                window.setNextMinEndTime(Math.max(window.getNextMinEndTime(), move.getDepartureTime()));
+                return;
+            }
+        }
+    }
+
+    private ChangeEvent.Builder createSnapshotEvent(long time, long version) {
+        return createEvent(ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT)
+                .setTime(time)
+                .setVersion(version);
+    }
+
+    private ChangeEvent.Builder createEvent(ChangeEventType type) {
+        return ChangeEvent.newBuilder()
+                .setType(type)
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low());
+    }
+
+    private void addEvent(ChangeEvent.Builder event) {
+        page.addEvents(event);
+        remainingBytes -= CUSTOMER_OVERHEAD_BYTES;
+    }
+
+    private FeedWindow buildWindow() {
+        return window.setDigestHigh(digest.high()).setDigestLow(digest.low()).build();
+    }
+}

@@ -1,0 +1,100 @@
+package io.domicile.core.feed;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.RecentChanges;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.storage.RecordStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the customers who have changed in a window, and reads as many of them as one step of the loop allows. */
+final class WindowReader {
+    private static final long MAX_STEP_NANOS = 700_000;
+
+    /** The customers whose records are loaded together if they are not in memory. */
+    private static final int BATCH_CUSTOMER_COUNT = 32;
+
+    private static final int MAX_RECENT_CUSTOMER_COUNT = 256;
+    private static final int MAX_SCANNED_CUSTOMER_COUNT = 2_048;
+
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Customers customers;
+    private final RecordStore store;
+    private final long maxPageBytes;
+
+    WindowReader(ShardSettings settings, LocalClock clock, Counters counters, Customers customers) {
+        this.clock = clock;
+        this.counters = counters;
+        this.customers = customers;
+        store = customers.getStore();
+        maxPageBytes = settings.getFeedPageBytes();
+    }
+
+    /**
+     * Returns the next page of {@code window}, whose partition ends at {@code last}, or null if its first customer must wait for a
+     * load or a repair. {@code loader} receives the reads of a batch, and returns whether they should run now.
+     */
+    ChangePage.@Nullable Builder readPage(
+            RecentChanges recentChanges, long fromTime, FeedWindow window, Digest last, Predicate<Runnable> loader) {
+        long startNanos = clock.getNowNanos();
+        PageWriter writer = new PageWriter(customers, fromTime, window, maxPageBytes);
+        List<Digest> recent = fromTime == 0
+                ? null
+                : recentChanges.findDigests(
+                        fromTime, window.getEndTime(), writer.getDigest(), MAX_RECENT_CUSTOMER_COUNT);
+        int limit = recent != null || fromTime == 0 ? MAX_RECENT_CUSTOMER_COUNT : MAX_SCANNED_CUSTOMER_COUNT;
+        List<Digest> digests = recent != null
+                ? recent
+                : store.listCustomers(writer.getDigest(), last, limit).stream()
+                        .map(RecordStore.IndexEntry::digest)
+                        .toList();
+        int finishedCount = 0;
+        while (finishedCount < digests.size()) {
+            List<Digest> batch =
+                    digests.subList(finishedCount, Math.min(digests.size(), finishedCount + BATCH_CUSTOMER_COUNT));
+            store.prefetchHeaders(LongArrayList.toList(batch.stream().mapToLong(Digest::high)));
+            if (!loader.test(() -> writeCustomers(writer.copyForTrial(), batch))) {
+                break;
+            }
+            int count = writeCustomers(writer, batch);
+            finishedCount += count;
+            if (count < batch.size() || writer.isFull() || clock.getNowNanos() - startNanos >= MAX_STEP_NANOS) {
+                break;
+            }
+        }
+        ChangePage.Builder page = writer.finishPage()
+                .setEndsWindow(finishedCount == digests.size()
+                        && (digests.size() < limit || digests.getLast().equals(last)));
+        if (!page.getEndsWindow() && page.getWindow().equals(window)) {
+            return null;
+        }
+        counters.count(Counter.FEED_EVENTS_SENT, page.getEventsCount());
+        if (recent == null) {
+            counters.count(Counter.FEED_CUSTOMERS_SCANNED, finishedCount);
+            page.getWindowBuilder().setScansIndex(true);
+        }
+        return page;
+    }
+
+    /** Returns the number of customers that are finished. */
+    private static int writeCustomers(PageWriter writer, List<Digest> digests) {
+        int count = 0;
+        for (; count < digests.size() && !writer.isFull(); count++) {
+            writer.skipTo(digests.get(count));
+            if (!writer.writeCustomer()) {
+                break;
+            }
+            writer.skipTo(digests.get(count).getSuccessor());
+        }
+        return count;
+    }
+}

@@ -1,0 +1,71 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.wire.JournalKind;
+import io.domicile.protocol.wire.JournalRecord;
+import java.nio.ByteBuffer;
+
+/**
+ * Derives a {@link JournalRecord} from each change whose leader has asked for one. The result depends only on the change and on
+ * the preceding header, so all replicas store the same record, and no log or frame carries it.
+ */
+final class JournalWriter {
+    private final ProtoWriter valueWriter = new ProtoWriter();
+    private final ProtoWriter changeWriter = new ProtoWriter();
+    private final ByteBuffer key = ByteBuffer.wrap(SystemKeys.forJournal(0).toByteArray());
+    private final RecordView record = new RecordView();
+    private final ChangeView extendedChange = new ChangeView();
+
+    /** Returns {@code change}, whose header has a placement, with its journal record. It is valid until {@link #clear}. */
+    ChangeView addRecord(HeaderView previous, ChangeView change) {
+        HeaderView header = change.getHeader();
+        if (!Customers.isServed(header.getPlacement())) {
+            return change;
+        }
+        encodeValue(previous, change);
+        key.putLong(SystemKeys.JOURNAL_TIME_OFFSET, header.getCommitTime());
+        record.getKey().wrap(key.array());
+        record.getValue().wrap(valueWriter.getSlice());
+        // The watermark follows a monotonic clock, which may be up to 10% fast.
+        long retentionMillis = change.getJournalRetentionSeconds() * 1_100L;
+        // A delta needs a version above that of the preceding header.
+        boolean raisesVersion = !change.isClear() && header.getVersion() > previous.getVersion();
+        record.setMetadata(
+                header.getVersion() + (raisesVersion ? 0 : 1), false, header.getWatermarkMillis() + retentionMillis);
+        change.writeWithMutation(changeWriter, record);
+        extendedChange.wrap(changeWriter.getSlice()).getHeader().copyFrom(header);
+        return extendedChange;
+    }
+
+    /** Zeroes or drops the contents of the last change. */
+    void clear() {
+        record.clear();
+        extendedChange.clear();
+        valueWriter.clear();
+        changeWriter.clear();
+    }
+
+    private void encodeValue(HeaderView previous, ChangeView change) {
+        long version = change.getHeader().getVersion();
+        valueWriter.writeVarint(JournalRecord.VERSION_FIELD_NUMBER, version);
+        if (previous.getSequence() == 0 && !change.isClear()) {
+            valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
+        } else if (change.isClear() || !Customers.isServed(previous.getPlacement())) {
+            // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
+            valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
+        } else {
+            valueWriter.writeFixed64(JournalRecord.PREVIOUS_TIME_FIELD_NUMBER, previous.getCommitTime());
+            valueWriter.writeVarint(JournalRecord.VERSION_INCREASE_FIELD_NUMBER, version - previous.getVersion());
+            for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+                if (!SystemKeys.isSystemKey(each.getKey())) {
+                    each.setMetadata(0, each.isDeleted(), 0);
+                    each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.domicile.server.http;
+
+import static io.domicile.server.http.Responses.createJsonResponse;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.client.FeedEvent;
+import io.domicile.client.FeedStart;
+import io.domicile.server.json.FeedEventJson;
+import io.domicile.server.json.RefusesNull;
+import io.domicile.server.json.StrictJson;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the {@link Gateway} for the change feed. A page is encoded outside the client's I/O thread. */
+record FeedEndpoints(DomicileClient client) {
+    @RefusesNull
+    record FeedJson(String from, @Nullable Integer rangeCount) {}
+
+    record CursorsJson(List<String> cursors) {}
+
+    record PageJson(List<FeedEventJson> events, String cursor, long resolvedTime) {
+        /** Omits the cursor, which can hold a record key. */
+        @Override
+        public String toString() {
+            return "PageJson[" + events.size() + " events]";
+        }
+    }
+
+    record CustomerChangesJson(List<FeedEventJson> events, boolean hasGap, long version, boolean hasMore) {}
+
+    CompletableFuture<FullHttpResponse> openFeed(byte[] body) {
+        FeedJson feed = StrictJson.parse(body, FeedJson.class);
+        FeedStart start = switch (feed.from()) {
+            case "now" -> FeedStart.NOW;
+            case "snapshot" -> FeedStart.SNAPSHOT;
+            default -> throw RequestHead.reportInvalid("from must be now or snapshot");
+        };
+        return (feed.rangeCount() == null ? client.openFeed(start) : client.openFeed(start, feed.rangeCount()))
+                .thenApply(cursors -> createJsonResponse(OK, new CursorsJson(cursors)));
+    }
+
+    CompletableFuture<FullHttpResponse> readChanges(RequestHead head) {
+        return client.readChanges(head.requireFeedCursor())
+                .thenApplyAsync(page -> createJsonResponse(
+                        OK, new PageJson(encodeEvents(page.events()), page.cursor(), page.resolvedTime())));
+    }
+
+    CompletableFuture<FullHttpResponse> readCustomerChanges(RequestHead head) {
+        return client.readCustomerChanges(head.getCustomerId(), head.parseAfterVersion())
+                .thenApplyAsync(page -> createJsonResponse(
+                        OK,
+                        new CustomerChangesJson(
+                                encodeEvents(page.changes()), page.hasGap(), page.version(), page.hasMore())));
+    }
+
+    private static List<FeedEventJson> encodeEvents(List<? extends FeedEvent> events) {
+        return events.stream().map(FeedEventJson::of).toList();
+    }
+}

@@ -1,0 +1,89 @@
+package io.domicile.server.json;
+
+import io.domicile.client.FeedEvent;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of a {@link FeedEvent}. */
+public record FeedEventJson(
+        String type,
+        @Nullable String customer,
+        String digest,
+        long version,
+        long time,
+        List<MutationJson> mutations,
+        @Nullable Boolean first,
+        @Nullable Boolean last,
+        @Nullable Long completeTime,
+        @Nullable String destinationJurisdiction) {
+    /** A put, or a deletion, which has no value. */
+    public record MutationJson(
+            String op, String key, long version, @Nullable String valueBase64) {
+        static List<MutationJson> listOf(List<FeedEvent.Mutation> mutations) {
+            return mutations.stream()
+                    .map(mutation -> new MutationJson(
+                            mutation.value().isPresent() ? "put" : "delete",
+                            mutation.key().decodeUtf8(),
+                            mutation.version(),
+                            mutation.value()
+                                    .map(value -> Base64.getEncoder().encodeToString(value.toByteArray()))
+                                    .orElse(null)))
+                    .toList();
+        }
+
+        /** Omits the contents. */
+        @Override
+        public String toString() {
+            return "MutationJson[version=" + version + "]";
+        }
+    }
+
+    public static FeedEventJson of(FeedEvent event) {
+        String digest = event.digest().toString();
+        return switch (event) {
+            case FeedEvent.Change change ->
+                new FeedEventJson(
+                        "change",
+                        change.customerId(),
+                        digest,
+                        event.version(),
+                        event.time(),
+                        MutationJson.listOf(change.mutations()),
+                        null,
+                        null,
+                        null,
+                        null);
+            case FeedEvent.Snapshot page ->
+                new FeedEventJson(
+                        "snapshot",
+                        page.customerId().orElse(null),
+                        digest,
+                        event.version(),
+                        event.time(),
+                        MutationJson.listOf(page.mutations()),
+                        page.isFirst(),
+                        page.isLast(),
+                        page.isLast() ? Long.valueOf(page.completeTime()) : null,
+                        null);
+            case FeedEvent.Departure departure ->
+                new FeedEventJson(
+                        "departed",
+                        null,
+                        digest,
+                        event.version(),
+                        event.time(),
+                        List.of(),
+                        null,
+                        null,
+                        null,
+                        departure.destinationJurisdiction().orElse(null));
+        };
+    }
+
+    /** Omits the id. */
+    @Override
+    public String toString() {
+        return "FeedEventJson[type=" + type + ", digest=" + digest + "]";
+    }
+}

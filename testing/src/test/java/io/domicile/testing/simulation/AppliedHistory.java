@@ -1,0 +1,83 @@
+package io.domicile.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** Every state of the customers of one jurisdiction, from the changes that its replicas apply. It reads no journal record. */
+final class AppliedHistory {
+    /**
+     * One change, and the user records after it.
+     *
+     * @param mutations those of user keys
+     * @param retentionSeconds 0 if the leader has not asked for a journal record
+     */
+    record State(
+            CustomerHeader header,
+            boolean isClear,
+            int retentionSeconds,
+            List<StoredRecord> mutations,
+            Map<ByteString, StoredRecord> records) {
+        static final State UNKNOWN = new State(CustomerHeader.getDefaultInstance(), false, 0, List.of(), Map.of());
+    }
+
+    private final Map<Digest, NavigableMap<Long, State>> statesByCustomer = new HashMap<>();
+
+    private final BooleanSupplier hasLostChanges;
+
+    AppliedHistory(BooleanSupplier hasLostChanges) {
+        this.hasLostChanges = hasLostChanges;
+    }
+
+    /** Returns whether a disaster may have undone some of these states. */
+    boolean hasLostChanges() {
+        return hasLostChanges.getAsBoolean();
+    }
+
+    static Map<ByteString, StoredRecord> applyMutations(
+            Map<ByteString, StoredRecord> records, List<StoredRecord> mutations) {
+        Map<ByteString, StoredRecord> result = new HashMap<>(records);
+        mutations.forEach(
+                mutation -> result.compute(mutation.getKey(), (_, _) -> mutation.getDeleted() ? null : mutation));
+        return result;
+    }
+
+    void observeChange(ChangeView change) {
+        long time = change.getHeader().getCommitTime();
+        if (change.getDigest().isCatalog() || getStates(change.getDigest()).containsKey(time)) {
+            return;
+        }
+        List<StoredRecord> mutations = change.toMessage().getMutationsList().stream()
+                .filter(mutation -> !SystemKeys.isSystemKey(mutation.getKey()))
+                .toList();
+        Map<ByteString, StoredRecord> previous =
+                change.isClear() ? Map.of() : getState(change.getDigest(), time).records();
+        getStates(change.getDigest())
+                .put(
+                        time,
+                        new State(
+                                change.getHeader().toMessage(),
+                                change.isClear(),
+                                change.getJournalRetentionSeconds(),
+                                mutations,
+                                applyMutations(previous, mutations)));
+    }
+
+    /** Returns the customer's states by commit time. */
+    NavigableMap<Long, State> getStates(Digest digest) {
+        return statesByCustomer.computeIfAbsent(digest, _ -> new TreeMap<>(Map.of(0L, State.UNKNOWN)));
+    }
+
+    State getState(Digest digest, long time) {
+        return getStates(digest).floorEntry(time).getValue();
+    }
+}
