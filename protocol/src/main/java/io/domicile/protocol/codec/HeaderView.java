@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable {@link CustomerHeader}. It refers to no encoded bytes, so it stays valid after they are reused. */
 public final class HeaderView {
-    private long sequence;
+    private static final HeaderView EMPTY = new HeaderView();
+
+private long sequence;
     private long version;
     private long watermarkMillis;
     private long latestRequestMillis;
@@ -159,7 +161,7 @@ public final class HeaderView {
     }
 
     public HeaderView clear() {
-        return copyFrom(CustomerHeader.getDefaultInstance());
+        return copyFrom(EMPTY);
     }
 
     /** Merges the remaining fields of {@code reader} into this header. Only a placement or work allocates. */

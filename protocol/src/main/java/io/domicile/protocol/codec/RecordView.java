@@ -7,7 +7,10 @@ import io.domicile.protocol.wire.StoredRecord;
 
 /** A reusable {@link StoredRecord} whose key and value are views of another object's bytes. */
 public final class RecordView {
-    private final Slice key = new Slice();
+    private static final int KEY_TAG = (StoredRecord.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+private static final int VALUE_TAG = (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+
+private final Slice key = new Slice();
     private final Slice value = new Slice();
     private long version;
     private boolean deleted;
@@ -68,16 +71,19 @@ public final class RecordView {
         setMetadata(0, false, 0);
     }
 
-    /** Replaces this record by the remaining fields of {@code reader}. */
-    public RecordView readFields(ProtoReader reader) {
-        key.clearLength();
+    /** Replaces this record by the remaining fields of {@code reader}. A key must be the first field, as every encoder writes it. */
+public RecordView readFields(ProtoReader reader) {
+readKey(reader);
         value.clearLength();
         setMetadata(0, false, 0);
-        while (reader.hasRemaining()) {
+if (reader.tryReadTag(VALUE_TAG)) {
+reader.readBytes(value);
+}
+while (reader.hasRemaining()) {
             int tag = reader.readTag();
             switch (tag) {
-                case (StoredRecord.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(key);
-                case (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(value);
+                case KEY_TAG -> throw new MalformedMessageException("the key is not the first field of a record");
+                case VALUE_TAG -> reader.readBytes(value);
                 case (StoredRecord.VERSION_FIELD_NUMBER << 3) | VARINT -> version = reader.readVarint();
                 case (StoredRecord.DELETED_FIELD_NUMBER << 3) | VARINT -> deleted = reader.readBool();
                 case (StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER << 3) | VARINT ->
@@ -88,7 +94,16 @@ public final class RecordView {
         return this;
     }
 
-    /** Writes this record as field {@code fieldNumber} of an enclosing message. */
+    /** Replaces only the key, and returns it. */
+Slice readKey(ProtoReader reader) {
+if (reader.tryReadTag(KEY_TAG)) {
+return reader.readBytes(key);
+}
+key.clearLength();
+return key;
+}
+
+/** Writes this record as field {@code fieldNumber} of an enclosing message. */
     public void writeTo(ProtoWriter writer, int fieldNumber) {
         writer.writeLengthPrefix(
                 fieldNumber,

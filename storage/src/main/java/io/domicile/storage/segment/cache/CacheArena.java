@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.cache;
 
+import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.NativeMemory;
 import io.domicile.storage.disk.WorkQueue;
 import java.lang.foreign.MemorySegment;
@@ -13,7 +14,7 @@ import java.nio.ByteOrder;
  *
  * <p>Under a size limit a lap ends early. The rest of the ring is then evicted by returning its memory to the system.
  */
-final class CacheArena {
+final class CacheArena extends UncheckedMemory {
     static final int LINE_BYTES = 64;
     static final long NO_POSITION = 0;
 
@@ -25,6 +26,7 @@ final class CacheArena {
     private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];
 
     private final ByteBuffer bytes;
+private final long tableAddress;
     private final WorkQueue populationQueue;
     private final int ringOffset;
     private final int ringLines;
@@ -57,7 +59,7 @@ final class CacheArena {
         blockEndPosition = lapPosition;
         int sizeBytes = tableBytes + ringLines * LINE_BYTES;
         if (sizeBytes < NativeMemory.HUGE_PAGE_BYTES) {
-            bytes = ByteBuffer.allocate(sizeBytes);
+            bytes = ByteBuffer.allocateDirect(sizeBytes);
             populatedBytes = sizeBytes;
         } else {
             MemorySegment memory = NativeMemory.mapZeros(sizeBytes);
@@ -66,14 +68,18 @@ final class CacheArena {
             populatedBytes = tableBytes;
         }
         limitOffset = sizeBytes;
-        bytes.order(ByteOrder.nativeOrder());
+        tableAddress = MemorySegment.ofBuffer(bytes).address();
     }
 
     ByteBuffer getBytes() {
         return bytes;
     }
 
-    int getBlockBytes() {
+    long getTableAddress() {
+return tableAddress;
+}
+
+int getBlockBytes() {
         return blockLines * LINE_BYTES;
     }
 
@@ -92,7 +98,7 @@ final class CacheArena {
      * toleranceBytes}, each call also advances the ring.
      */
     void limitSize(long limitBytes, long toleranceBytes) {
-        if (!bytes.isDirect()) {
+        if (bytes.capacity() < NativeMemory.HUGE_PAGE_BYTES) {
             return;
         }
         limitOffset = Math.clamp(limitBytes, ringOffset + MIN_BLOCK_COUNT * MAX_BLOCK_BYTES, bytes.capacity());
@@ -117,7 +123,12 @@ final class CacheArena {
         return ringOffset + (line + (ringLines & (line >> (Integer.SIZE - 1)))) * LINE_BYTES;
     }
 
-    /** Returns the position of at most one block of zeros, or {@link #NO_POSITION} while memory is being populated. */
+    /** Returns the address of a position that is not evicted. */
+long getAddress(long position) {
+return tableAddress + getOffset(position);
+}
+
+/** Returns the position of at most one block of zeros, or {@link #NO_POSITION} while memory is being populated. */
     long allocateLines(int lineCount) {
         if (nextPosition + lineCount > blockEndPosition && !tryStartBlock()) {
             return NO_POSITION;
@@ -126,26 +137,14 @@ final class CacheArena {
         return nextPosition - lineCount;
     }
 
-    /** Returns the number of lines from {@code offset} on that can be read without a page fault. */
-    int countPopulatedLines(int offset) {
-        return (populatedBytes - offset) / LINE_BYTES;
-    }
+    /** Returns the first address whose access would cause a page fault. */
+long getPopulatedEndAddress() {
+return tableAddress + populatedBytes;
+}
 
-    void zeroRange(int offset, int byteCount) {
-        bytes.put(offset, ZEROS, 0, byteCount);
-    }
-
-    /**
-     * Loads the lines at the first {@code count} offsets into the CPU cache, and returns a value that depends on the loads.
-     * The shorter this loop is, the more of its misses the processor overlaps.
-     */
-    long prefetchLines(int[] offsets, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += bytes.get(offsets[index]);
-        }
-        return sum;
-    }
+void zeroRange(long address, int byteCount) {
+putBytes(address, ZEROS, 0, byteCount);
+}
 
     private boolean tryStartBlock() {
         if ((releaseEndOffset != 0 || getOffset(blockEndPosition) >= limitOffset) && !tryEndLap()) {
@@ -159,7 +158,7 @@ final class CacheArena {
         if (offset + getBlockBytes() > populatedBytes) {
             return false;
         }
-        zeroRange(offset, getBlockBytes());
+        zeroRange(tableAddress + offset, getBlockBytes());
         nextPosition = blockEndPosition;
         blockEndPosition += blockLines;
         return true;

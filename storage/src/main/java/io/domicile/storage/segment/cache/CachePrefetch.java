@@ -23,7 +23,7 @@ public final class CachePrefetch {
     }
 
     public void addRecord(long digestLow, Slice key) {
-        addRecord(digestLow, table.hashKey(key));
+        addRecord(digestLow, key.computeHash());
     }
 
     public void addRecord(long digestLow, int keyHash) {
@@ -42,13 +42,12 @@ public final class CachePrefetch {
     public long addChange(ChangeView change) {
         long keyTags = 0;
         addKeyFilter(change.getDigestLow());
-        RecordView mutation = change.readFirstMutation();
-        for (; mutation != null && lookupCount < MAX_LOOKUPS; mutation = change.readNextMutation()) {
-            if (RecordCache.isCacheable(mutation.getKey())) {
-                addRecord(change.getDigestLow(), mutation.getKey());
-            }
-            keyTags |= 1L << NewestRecords.selectTag(mutation.getKey());
-        }
+        for (Slice key = change.readFirstKey(); key != null && lookupCount < MAX_LOOKUPS; key = change.readNextKey()) {
+if (RecordCache.isCacheable(key)) {
+addRecord(change.getDigestLow(), key);
+}
+keyTags |= 1L << NewestRecords.selectTag(key);
+}
         return keyTags;
     }
 
@@ -59,17 +58,15 @@ public final class CachePrefetch {
         }
     }
 
-    /** Returns a value that depends on the loads. */
-    public long loadBuckets() {
-        return table.prefetchBuckets(lookups, lookupCount);
-    }
+    public void loadBuckets() {
+table.prefetchBuckets(lookups, lookupCount);
+}
 
-    /** Ends the batch, and returns a value that depends on the loads. */
-    public long loadEntries() {
-        long sum = table.prefetchEntries(lookups, lookupCount);
-        lookupCount = 0;
-        return sum;
-    }
+/** Ends the batch. */
+public void loadEntries() {
+table.prefetchEntries(lookups, lookupCount);
+lookupCount = 0;
+}
 
     private void addLookup(long hash) {
         if (lookupCount < MAX_LOOKUPS) {

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.cache;
 
+import java.util.Objects;
 import static io.domicile.storage.segment.cache.CacheArena.LINE_BYTES;
 import static io.domicile.storage.segment.cache.CacheArena.NO_POSITION;
 
@@ -18,7 +19,7 @@ import java.util.zip.CRC32C;
  * key. An entry that has lost its slot is never found again, but erasure still reaches it through its customer's list.
  */
 final class EntryTable {
-    static final int NOT_FOUND = -1;
+    static final long NOT_FOUND = -1;
 
     /** What a payload holds. */
     enum Kind {
@@ -62,15 +63,16 @@ final class EntryTable {
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private final CacheArena arena;
-    private final ByteBuffer bytes;
+    
     private final int bucketCount;
-    private final CRC32C checksum = new CRC32C();
-    private final int[] prefetchOffsets = new int[MAX_PREFETCHED_LINES];
+private final Slice emptyKey = new Slice();
+    
+    private final long[] lineAddresses = new long[MAX_PREFETCHED_LINES];
 
     EntryTable(int capacityBytes, WorkQueue populationQueue) {
         bucketCount = Math.max(1, capacityBytes / CAPACITY_PER_TABLE_BYTE / LINE_BYTES);
         arena = new CacheArena(bucketCount * LINE_BYTES, capacityBytes - bucketCount * LINE_BYTES, populationQueue);
-        bytes = arena.getBytes();
+        
     }
 
     /** The kind changes only the tag, so a customer's entries without a key share a bucket. */
@@ -78,13 +80,7 @@ final class EntryTable {
         return (digestLow + keyHash) * HASH_MULTIPLIER + ((long) kind.code << TAG_SHIFT);
     }
 
-    /** Returns the hash that the Bloom filters of extents use too. */
-    int hashKey(Slice key) {
-        checksum.update(key.getArray(), key.getOffset(), key.getLength());
-        int keyHash = (int) checksum.getValue();
-        checksum.reset();
-        return keyHash;
-    }
+    
 
     /** Returns the limit on the sum of an entry's key and payload. */
     int getMaxContentBytes() {
@@ -96,16 +92,7 @@ final class EntryTable {
         return !arena.isEvicted(customer.getCacheEntries() & POSITION_MASK);
     }
 
-    /** Copies a payload to {@code target}, and returns its length or {@link #NOT_FOUND}. */
-    int readPayload(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash, byte[] target) {
-        int offset = findEntry(digestHigh, digestLow, kind, key, keyHash);
-        if (offset == NOT_FOUND) {
-            return NOT_FOUND;
-        }
-        int payloadBytes = bytes.getShort(offset + PAYLOAD_LENGTH_OFFSET);
-        bytes.get(offset + HEADER_BYTES + key.getLength(), target, 0, payloadBytes);
-        return payloadBytes;
-    }
+    
 
     /** Returns a number of bytes that grows by the capacity with each lap of the ring. */
     long getLapBytes() {
@@ -120,157 +107,201 @@ final class EntryTable {
         return arena.hasUnusedCapacity();
     }
 
-    ByteBuffer getBytes() {
-        return bytes;
-    }
+    CacheArena getArena() {
+return arena;
+}
 
-    /** Returns {@link #NOT_FOUND}, or a payload's offset in {@link #getBytes} until the next entry is added or erased. */
-    int findPayload(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash) {
-        int offset = findEntry(digestHigh, digestLow, kind, key, keyHash);
-        return offset == NOT_FOUND ? NOT_FOUND : offset + HEADER_BYTES + key.getLength();
-    }
+/** Returns {@link #NOT_FOUND}, or the address of an entry, which is valid until the next one is added or erased. */
+long findEntry(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash) {
+long entry = findEntry(digestHigh, digestLow, kind, keyHash);
+return entry != NOT_FOUND && hasKey(entry, key) ? entry : NOT_FOUND;
+}
 
-    /** Replaces or adds an entry within {@link #getMaxContentBytes}. If there is no space, it removes the old one. */
-    void putEntry(Customer customer, Kind kind, Slice key, int keyHash, byte[] payload, int payloadBytes) {
-        int lineCount = Math.ceilDiv(HEADER_BYTES + key.getLength() + payloadBytes, LINE_BYTES);
-        int offset = findEntry(customer.digestHigh, customer.digestLow, kind, key, keyHash);
-        if (offset == NOT_FOUND || bytes.getShort(offset + LINE_COUNT_OFFSET) < lineCount) {
-            long position = arena.allocateLines(lineCount);
-            if (position == NO_POSITION || position > POSITION_MASK) {
-                removeEntry(customer, kind, keyHash);
-                return;
-            }
-            offset = arena.getOffset(position);
-            writeHeader(offset, customer, kind, key, lineCount);
-            linkEntry(customer, position);
-            // A lookup reads only a few words of a large filter.
-            boolean isSparse = kind == Kind.KEY_FILTER && lineCount > MAX_PREFETCHED_FILTER_LINES;
-            putSlot(computeHash(customer.digestLow, kind, keyHash), position, isSparse ? 1 : lineCount);
-        }
-        bytes.putShort(offset + PAYLOAD_LENGTH_OFFSET, (short) payloadBytes);
-        bytes.put(offset + HEADER_BYTES + key.getLength(), payload, 0, payloadBytes);
-    }
+/** Finds an entry of a kind that has no key. */
+long findEntry(long digestHigh, long digestLow, Kind kind) {
+return findEntry(digestHigh, digestLow, kind, 0);
+}
 
-    /** Removes the entry with this hash, if there is one. */
-    void removeEntry(Customer customer, Kind kind, int keyHash) {
-        int slotOffset = findSlot(computeHash(customer.digestLow, kind, keyHash));
-        if (slotOffset != NOT_FOUND) {
-            bytes.putLong(slotOffset, bytes.getLong(slotOffset) & ~POSITION_MASK);
-        }
-    }
+private long findEntry(long digestHigh, long digestLow, Kind kind, int keyHash) {
+long position = readSlot(computeHash(digestLow, kind, keyHash)) & POSITION_MASK;
+if (arena.isEvicted(position)) {
+return NOT_FOUND;
+}
+long entry = arena.getAddress(position);
+boolean matches = arena.getLong(entry) == digestHigh
+&& arena.getLong(entry + DIGEST_LOW_OFFSET) == digestLow
+&& arena.getShort(entry + KIND_OFFSET) == kind.code;
+return matches ? entry : NOT_FOUND;
+}
 
-    /** Zeroes every entry that the customer has had, unless eviction has done so. */
-    void eraseEntries(Customer customer) {
-        for (long position = customer.getCacheEntries() & POSITION_MASK; !arena.isEvicted(position); ) {
-            int offset = arena.getOffset(position);
-            position = bytes.getLong(offset + PREVIOUS_OFFSET);
-            arena.zeroRange(offset, bytes.getShort(offset + LINE_COUNT_OFFSET) * LINE_BYTES);
-        }
-        customer.setCacheEntries(NO_POSITION);
-    }
+static long getPayloadAddress(long entry, int keyBytes) {
+return entry + HEADER_BYTES + keyBytes;
+}
 
-    /** Takes the first step of the lookups of {@code hashes}, and returns a value that depends on its loads. */
-    long prefetchBuckets(long[] hashes, int hashCount) {
-        for (int index = 0; index < hashCount; index++) {
-            prefetchOffsets[index] = getBucketOffset(hashes[index]);
-        }
-        return arena.prefetchLines(prefetchOffsets, hashCount);
-    }
+int getPayloadBytes(long entry) {
+return arena.getShort(entry + PAYLOAD_LENGTH_OFFSET);
+}
 
-    /** Takes the second step. The first line of every entry comes before all others, so that the page walks overlap. */
-    long prefetchEntries(long[] hashes, int hashCount) {
-        int offsetCount = hashCount;
-        for (int index = 0; index < hashCount; index++) {
-            long slot = readSlot(hashes[index]);
-            prefetchOffsets[index] = 0;
-            if (!arena.isEvicted(slot & POSITION_MASK)) {
-                int offset = arena.getOffset(slot & POSITION_MASK);
-                int sizeClass = (int) (slot >>> POSITION_BITS) & (PREFETCH_LINE_COUNTS.length - 1);
-                int lineCount = Math.min(PREFETCH_LINE_COUNTS[sizeClass], arena.countPopulatedLines(offset));
-                prefetchOffsets[index] = offset;
-                for (int line = 1; line < lineCount && offsetCount < prefetchOffsets.length; line++) {
-                    prefetchOffsets[offsetCount++] = offset + line * LINE_BYTES;
-                }
-            }
-        }
-        return arena.prefetchLines(prefetchOffsets, offsetCount);
-    }
+/** Changes the length of a payload, or returns false if the entry is too small. */
+boolean tryResizePayload(long entry, int payloadBytes) {
+boolean fits = HEADER_BYTES + arena.getShort(entry + KEY_LENGTH_OFFSET) + payloadBytes <= arena.getShort(entry + LINE_COUNT_OFFSET) * LINE_BYTES;
+if (fits) {
+arena.putShort(entry + PAYLOAD_LENGTH_OFFSET, payloadBytes);
+}
+return fits;
+}
 
-    /** Returns the slot with the hash's tag, or 0. */
-    private long readSlot(long hash) {
-        int slotOffset = findSlot(hash);
-        return slotOffset == NOT_FOUND ? 0 : bytes.getLong(slotOffset);
-    }
+/**
+ * Returns an entry within {@link #getMaxContentBytes} whose payload the caller writes. If there is no space, it removes
+ * the old entry and returns {@link #NOT_FOUND}.
+ *
+ * @param oldEntry the result of {@code findEntry} for the same customer, kind and key
+ */
+long replaceEntry(long oldEntry, Customer customer, Kind kind, Slice key, int keyHash, int payloadBytes) {
+return oldEntry != NOT_FOUND && tryResizePayload(oldEntry, payloadBytes) ? oldEntry : addEntry(customer, kind, key, keyHash, payloadBytes);
+}
 
-    private int findEntry(long digestHigh, long digestLow, Kind kind, Slice key, int keyHash) {
-        long position = readSlot(computeHash(digestLow, kind, keyHash)) & POSITION_MASK;
-        if (arena.isEvicted(position)) {
-            return NOT_FOUND;
-        }
-        int offset = arena.getOffset(position);
-        boolean matches = bytes.getLong(offset) == digestHigh
-                && bytes.getLong(offset + DIGEST_LOW_OFFSET) == digestLow
-                && bytes.getShort(offset + KIND_OFFSET) == kind.code
-                && bytes.getShort(offset + KEY_LENGTH_OFFSET) == key.getLength();
-        for (int index = 0; matches && index < key.getLength(); index++) {
-            matches = bytes.get(offset + HEADER_BYTES + index) == key.getByte(index);
-        }
-        return matches ? offset : NOT_FOUND;
-    }
+/** Replaces or adds an entry of a kind that has no key. */
+void putEntry(Customer customer, Kind kind, byte[] payload, int payloadBytes) {
+long oldEntry = findEntry(customer.digestHigh, customer.digestLow, kind);
+long entry = replaceEntry(oldEntry, customer, kind, emptyKey, 0, payloadBytes);
+if (entry != NOT_FOUND) {
+arena.putBytes(getPayloadAddress(entry, 0), payload, 0, payloadBytes);
+}
+}
 
-    private void writeHeader(int offset, Customer customer, Kind kind, Slice key, int lineCount) {
-        bytes.putLong(offset, customer.digestHigh)
-                .putLong(offset + DIGEST_LOW_OFFSET, customer.digestLow)
-                .putShort(offset + LINE_COUNT_OFFSET, (short) lineCount)
-                .putShort(offset + KIND_OFFSET, kind.code)
-                .putShort(offset + KEY_LENGTH_OFFSET, (short) key.getLength())
-                .put(offset + HEADER_BYTES, key.getArray(), key.getOffset(), key.getLength());
-    }
+/** Removes the entry with this hash, if there is one. */
+void removeEntry(Customer customer, Kind kind, int keyHash) {
+long slotAddress = findSlot(computeHash(customer.digestLow, kind, keyHash));
+if (slotAddress != NOT_FOUND) {
+arena.putLong(slotAddress, arena.getLong(slotAddress) & ~POSITION_MASK);
+}
+}
 
-    private void linkEntry(Customer customer, long position) {
+/** Zeroes every entry that the customer has had, unless eviction has done so. */
+void eraseEntries(Customer customer) {
+for (long position = customer.getCacheEntries() & POSITION_MASK; !arena.isEvicted(position); ) {
+long entry = arena.getAddress(position);
+position = arena.getLong(entry + PREVIOUS_OFFSET);
+arena.zeroRange(entry, arena.getShort(entry + LINE_COUNT_OFFSET) * LINE_BYTES);
+}
+customer.setCacheEntries(NO_POSITION);
+}
+
+/** Takes the first step of the lookups of {@code hashes}. */
+void prefetchBuckets(long[] hashes, int hashCount) {
+for (int index = 0; index < hashCount; index++) {
+lineAddresses[index] = getBucketAddress(hashes[index]);
+}
+arena.prefetchAddresses(lineAddresses, hashCount);
+}
+
+/** Takes the second step. The first line of every entry comes before all others, so that the page walks overlap. */
+void prefetchEntries(long[] hashes, int hashCount) {
+long[] addresses = lineAddresses;
+int addressCount = hashCount;
+for (int index = 0; index < hashCount; index++) {
+long slot = readSlot(hashes[index]);
+addresses[index] = arena.getTableAddress();
+if (!arena.isEvicted(slot & POSITION_MASK)) {
+long entry = arena.getAddress(slot & POSITION_MASK);
+int sizeClass = (int) (slot >>> POSITION_BITS) & (PREFETCH_LINE_COUNTS.length - 1);
+long lineCount = Math.min(PREFETCH_LINE_COUNTS[sizeClass], addresses.length - addressCount);
+long endAddress = Math.min(entry + lineCount * LINE_BYTES, arena.getPopulatedEndAddress());
+addresses[index] = entry;
+for (long address = entry + LINE_BYTES; address < endAddress; address += LINE_BYTES) {
+addresses[addressCount++] = address;
+}
+}
+}
+arena.prefetchAddresses(addresses, addressCount);
+}
+
+/** Returns the slot with the hash's tag, or 0. */
+private long readSlot(long hash) {
+long slotAddress = findSlot(hash);
+return slotAddress == NOT_FOUND ? 0 : arena.getLong(slotAddress);
+}
+
+/** An entry consists of whole words, so the last word of its key is readable. */
+private boolean hasKey(long entry, Slice key) {
+int keyBytes = key.getLength();
+if (arena.getShort(entry + KEY_LENGTH_OFFSET) != keyBytes) {
+return false;
+}
+long difference = 0;
+for (int index = 0; index < keyBytes; index += Long.BYTES) {
+difference |= Slice.truncateWord(arena.getLong(entry + HEADER_BYTES + index), keyBytes - index) ^ key.getWord(index);
+}
+return difference == 0;
+}
+
+private long addEntry(Customer customer, Kind kind, Slice key, int keyHash, int payloadBytes) {
+int contentBytes = Objects.checkIndex(key.getLength() + payloadBytes, getMaxContentBytes() + 1);
+int lineCount = Math.ceilDiv(HEADER_BYTES + contentBytes, LINE_BYTES);
+long position = arena.allocateLines(lineCount);
+if (position == NO_POSITION || position > POSITION_MASK) {
+removeEntry(customer, kind, keyHash);
+return NOT_FOUND;
+}
+long entry = arena.getAddress(position);
+arena.putLong(entry, customer.digestHigh);
+arena.putLong(entry + DIGEST_LOW_OFFSET, customer.digestLow);
+arena.putShort(entry + LINE_COUNT_OFFSET, lineCount);
+arena.putShort(entry + KIND_OFFSET, kind.code);
+arena.putShort(entry + KEY_LENGTH_OFFSET, key.getLength());
+arena.putShort(entry + PAYLOAD_LENGTH_OFFSET, payloadBytes);
+arena.putBytes(entry + HEADER_BYTES, key.getArray(), key.getOffset(), key.getLength());
+linkEntry(customer, position);
+// A lookup reads only a few words of a large filter.
+boolean isSparse = kind == Kind.KEY_FILTER && lineCount > MAX_PREFETCHED_FILTER_LINES;
+putSlot(computeHash(customer.digestLow, kind, keyHash), position, isSparse ? 1 : lineCount);
+return entry;
+}
+
+private void linkEntry(Customer customer, long position) {
         if (customer.getCacheEntries() >>> POSITION_BITS == MAX_ENTRIES_PER_CUSTOMER || !mayHaveEntries(customer)) {
             eraseEntries(customer);
         }
         long entryCount = (customer.getCacheEntries() >>> POSITION_BITS) + 1;
-        bytes.putLong(arena.getOffset(position) + PREVIOUS_OFFSET, customer.getCacheEntries() & POSITION_MASK);
+        arena.putLong(arena.getAddress(position) + PREVIOUS_OFFSET, customer.getCacheEntries() & POSITION_MASK);
         customer.setCacheEntries((entryCount << POSITION_BITS) | position);
     }
 
     /** Replaces the slot with the same tag, so that a lookup needs only the first, or else the oldest slot. */
     private void putSlot(long hash, long position, int lineCount) {
-        int slotOffset = findSlot(hash);
+        long slotAddress = findSlot(hash);
         long sizeClass = 0;
         while (sizeClass < PREFETCH_LINE_COUNTS.length - 1 && PREFETCH_LINE_COUNTS[(int) sizeClass] < lineCount) {
             sizeClass++;
         }
-        bytes.putLong(
-                slotOffset != NOT_FOUND ? slotOffset : findOldestSlot(getBucketOffset(hash)),
+        arena.putLong(slotAddress != NOT_FOUND ? slotAddress : findOldestSlot(getBucketAddress(hash)),
                 (hash >>> TAG_SHIFT << TAG_SHIFT) | (sizeClass << POSITION_BITS) | position);
     }
 
-    private int findSlot(long hash) {
-        int bucketOffset = getBucketOffset(hash);
-        for (int offset = 0; offset < LINE_BYTES; offset += Long.BYTES) {
-            if ((bytes.getLong(bucketOffset + offset) ^ hash) >>> TAG_SHIFT == 0) {
-                return bucketOffset + offset;
-            }
-        }
-        return NOT_FOUND;
-    }
+    private long findSlot(long hash) {
+long bucket = getBucketAddress(hash);
+for (long address = bucket; address != bucket + LINE_BYTES; address += Long.BYTES) {
+if ((arena.getLong(address) ^ hash) >>> TAG_SHIFT == 0) {
+return address;
+}
+}
+return NOT_FOUND;
+}
 
-    private int findOldestSlot(int bucketOffset) {
-        int oldestOffset = bucketOffset;
-        for (int offset = bucketOffset + Long.BYTES; offset < bucketOffset + LINE_BYTES; offset += Long.BYTES) {
-            if ((bytes.getLong(offset) & POSITION_MASK) < (bytes.getLong(oldestOffset) & POSITION_MASK)) {
-                oldestOffset = offset;
-            }
-        }
-        return oldestOffset;
-    }
+private long findOldestSlot(long bucket) {
+long oldestAddress = bucket;
+for (long address = bucket + Long.BYTES; address != bucket + LINE_BYTES; address += Long.BYTES) {
+if ((arena.getLong(address) & POSITION_MASK) < (arena.getLong(oldestAddress) & POSITION_MASK)) {
+oldestAddress = address;
+}
+}
+return oldestAddress;
+}
 
     /** Uses the 32 bits below the tag. */
-    private int getBucketOffset(long hash) {
+    private long getBucketAddress(long hash) {
         long bits = Integer.toUnsignedLong((int) (hash >>> (TAG_SHIFT - Integer.SIZE)));
-        return (int) ((bits * bucketCount) >>> Integer.SIZE) * LINE_BYTES;
+        return arena.getTableAddress() + ((bits * bucketCount) >>> Integer.SIZE) * LINE_BYTES;
     }
 }

@@ -1,5 +1,7 @@
 package io.domicile.storage.segment.cache;
 
+import io.domicile.storage.segment.format.Bytes;
+import java.nio.ByteOrder;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
 import io.domicile.storage.segment.format.BloomFilter;
@@ -44,30 +46,31 @@ public final class KeyFilters {
     private static final int MAX_COPIED_BYTES = 4 << 10;
 
     private final EntryTable table;
-    private final ByteBuffer bytes;
-    private final Slice emptyKey = new Slice();
+    private final CacheArena arena;
 
     KeyFilters(EntryTable table) {
         this.table = table;
-        bytes = table.getBytes();
+        arena = table.getArena();
     }
 
-    public Result testKey(long digestHigh, long digestLow, int keyHash) {
-        int filterOffset = findFilter(digestHigh, digestLow);
-        if (filterOffset == EntryTable.NOT_FOUND) {
+    public Result testKey(long digestHigh, long digestLow, Slice key, int keyHash) {
+        long filter = findFilter(digestHigh, digestLow);
+        if (filter == EntryTable.NOT_FOUND) {
             return Result.NO_FILTER;
         }
-        if ((selectBits(keyHash) & ~bytes.getLong(selectWord(filterOffset, keyHash))) == 0) {
+        if ((selectBits(keyHash) & ~arena.getLong(selectWord(filter, keyHash))) == 0) {
             return Result.MAY_EXIST;
         }
-        int copyCount = bytes.getShort(filterOffset + COPY_COUNT_OFFSET);
-        int offset = filterOffset + WORDS_OFFSET + bytes.getShort(filterOffset + WORD_COUNT_OFFSET) * Long.BYTES;
-        for (int index = 0; index < copyCount; index++) {
-            int copyBytes = bytes.getInt(offset);
-            if (BloomFilter.mayContainKey(bytes, offset + Integer.BYTES, copyBytes, keyHash)) {
-                return Result.MAY_EXIST;
-            }
-            offset += Integer.BYTES + copyBytes;
+        int copyCount = arena.getShort(filter + COPY_COUNT_OFFSET);
+        long address = filter + WORDS_OFFSET + (long) arena.getShort(filter + WORD_COUNT_OFFSET) * Long.BYTES;
+int keyChecksum = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+for (int index = 0; index < copyCount; index++) {
+int copyBytes = arena.getInt(address);
+int copyOffset = (int) (address - arena.getTableAddress()) + Integer.BYTES;
+if (BloomFilter.mayContainKey(arena.getBytes(), copyOffset, copyBytes, keyChecksum)) {
+return Result.MAY_EXIST;
+}
+address += Integer.BYTES + copyBytes;
         }
         return copyCount == WITHOUT_COPIES ? Result.UNCHANGED : Result.ABSENT;
     }
@@ -90,46 +93,49 @@ public final class KeyFilters {
         int keyCapacity = 2 * unsavedKeyHashes.size() + MIN_SPARE_KEYS + copiedBytes / 2;
         int wordCount = Math.min(keyCapacity / KEYS_PER_WORD, (maxBytes - copiedBytes) / Long.BYTES);
         byte[] payload = new byte[WORDS_OFFSET + wordCount * Long.BYTES + copiedBytes];
-        ByteBuffer output = ByteBuffer.wrap(payload).order(bytes.order());
+        ByteBuffer output = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
         output.putInt(keyCapacity).putShort((short) wordCount).putShort((short)
                 (extents == null ? WITHOUT_COPIES : extents.size()));
         output.position(payload.length - copiedBytes);
         for (Extent extent : extents == null ? List.<Extent>of() : extents) {
             extent.copyFilter(output.putInt(extent.getFilterBytes()));
         }
-        table.putEntry(customer, Kind.KEY_FILTER, emptyKey, 0, payload, payload.length);
-        int filterOffset = findFilter(customer.digestHigh, customer.digestLow);
-        for (int index = 0; filterOffset != EntryTable.NOT_FOUND && index < unsavedKeyHashes.size(); index++) {
-            setBits(filterOffset, unsavedKeyHashes.getInt(index));
+        table.putEntry(customer, Kind.KEY_FILTER, payload, payload.length);
+        long filter = findFilter(customer.digestHigh, customer.digestLow);
+        for (int index = 0; filter != EntryTable.NOT_FOUND && index < unsavedKeyHashes.size(); index++) {
+            setBits(filter, unsavedKeyHashes.getInt(index));
         }
     }
 
     /** Removes a filter that has too many keys, so that the next lookup builds a more selective one. */
     void addKey(Customer customer, int keyHash) {
-        int filterOffset = findFilter(customer.digestHigh, customer.digestLow);
-        if (filterOffset != EntryTable.NOT_FOUND && setBits(filterOffset, keyHash) < 0) {
+        long filter = findFilter(customer.digestHigh, customer.digestLow);
+        if (filter != EntryTable.NOT_FOUND && setBits(filter, keyHash) < 0) {
             table.removeEntry(customer, Kind.KEY_FILTER, 0);
         }
     }
 
-    private int findFilter(long digestHigh, long digestLow) {
-        return table.findPayload(digestHigh, digestLow, Kind.KEY_FILTER, emptyKey, 0);
+    /** Returns the address of the payload, or {@link EntryTable#NOT_FOUND}. */
+private long findFilter(long digestHigh, long digestLow) {
+        long entry = table.findEntry(digestHigh, digestLow, Kind.KEY_FILTER);
+return entry == EntryTable.NOT_FOUND ? entry : EntryTable.getPayloadAddress(entry, 0);
     }
 
     /** Returns the number of keys that can still be added. */
-    private int setBits(int filterOffset, int keyHash) {
-        int wordOffset = selectWord(filterOffset, keyHash);
-        long word = bytes.getLong(wordOffset);
+    private int setBits(long filter, int keyHash) {
+        long wordAddress = selectWord(filter, keyHash);
+        long word = arena.getLong(wordAddress);
         long newWord = word | selectBits(keyHash);
-        int spareKeyCount = bytes.getInt(filterOffset) - (newWord == word ? 0 : 1);
-        bytes.putLong(wordOffset, newWord).putInt(filterOffset, spareKeyCount);
+        int spareKeyCount = arena.getInt(filter) - (newWord == word ? 0 : 1);
+        arena.putLong(wordAddress, newWord);
+arena.putInt(filter, spareKeyCount);
         return spareKeyCount;
     }
 
-    private int selectWord(int filterOffset, int keyHash) {
+    private long selectWord(long filter, int keyHash) {
         long index =
-                (Integer.toUnsignedLong(keyHash) * bytes.getShort(filterOffset + WORD_COUNT_OFFSET)) >>> Integer.SIZE;
-        return filterOffset + WORDS_OFFSET + (int) index * Long.BYTES;
+                (Integer.toUnsignedLong(keyHash) * arena.getShort(filter + WORD_COUNT_OFFSET)) >>> Integer.SIZE;
+        return filter + WORDS_OFFSET + index * Long.BYTES;
     }
 
     /** A shift uses the lowest six bits of its distance. */

@@ -30,7 +30,7 @@ public final class NewestRecords {
     private static final int ANY_TAG = RecordStore.SYSTEM_KEY_PREFIX & Customer.MAX_PREFIX_TAG;
 
     private final EntryTable table;
-    private final Slice emptyKey = new Slice();
+    
     private final byte[] payload;
     private int payloadBytes;
     private int readOffset;
@@ -100,7 +100,7 @@ public final class NewestRecords {
         Bytes.putInt(payload, PREFIX_LENGTH_OFFSET, prefix.getLength());
         prefix.copyTo(payload, PREFIX_OFFSET);
         customer.setScannedPrefixTag(selectTag(prefix));
-        table.putEntry(customer, Kind.NEWEST_RECORDS, emptyKey, 0, payload, payloadBytes);
+        table.putEntry(customer, Kind.NEWEST_RECORDS, payload, payloadBytes);
     }
 
     /** Replaces the customer's entry. The prefix has no other records if these are fewer than {@code maxRecordCount}. */
@@ -130,7 +130,7 @@ public final class NewestRecords {
         System.arraycopy(payload, firstOffset, payload, firstOffset + recordBytes, payloadBytes - firstOffset);
         Bytes.putInt(payload, firstOffset, recordBytes - Integer.BYTES);
         EncodedRecord.encode(mutation, payload, firstOffset + Integer.BYTES);
-        table.putEntry(customer, Kind.NEWEST_RECORDS, emptyKey, 0, payload, payloadBytes + recordBytes);
+        table.putEntry(customer, Kind.NEWEST_RECORDS, payload, payloadBytes + recordBytes);
     }
 
     void zeroBuffer() {
@@ -150,8 +150,13 @@ public final class NewestRecords {
     }
 
     private boolean tryLoadPayload(long digestHigh, long digestLow) {
-        payloadBytes = table.readPayload(digestHigh, digestLow, Kind.NEWEST_RECORDS, emptyKey, 0, payload);
-        return payloadBytes != EntryTable.NOT_FOUND;
+        long entry = table.findEntry(digestHigh, digestLow, Kind.NEWEST_RECORDS);
+if (entry == EntryTable.NOT_FOUND) {
+return false;
+}
+payloadBytes = table.getPayloadBytes(entry);
+table.getArena().getBytes(EntryTable.getPayloadAddress(entry, 0), payload, 0, payloadBytes);
+return true;
     }
 
     /** Returns whether a scan of the payload's prefix covers {@code key}. */

@@ -15,16 +15,18 @@ import java.util.Arrays;
  * it serves. The store calls {@link #applyMutations} or {@link #eraseCustomer} in the same step as each change of a
  * customer's records, so no entry is ever stale.
  *
- * <p>The payload of a record is its version (8 bytes) and its value, or empty if the key is absent.
+ * <p>The payload of a record is its version (8 bytes) and its value, or empty if the key is absent. A {@code keyHash} is the
+ * result of {@link Slice#computeHash}.
  */
 public final class RecordCache implements AutoCloseable {
     private static final int THRASHING_BYTES_PER_READ = 256;
 
     private final WorkQueue populationQueue;
     private final EntryTable table;
+private final CacheArena arena;
     private final KeyFilters keyFilters;
     private final NewestRecords newestRecords;
-    private final byte[] payload;
+    private final byte[] value;
     private long lapBytes;
     private long lapReadCount;
     private boolean isThrashing;
@@ -33,9 +35,10 @@ public final class RecordCache implements AutoCloseable {
     public RecordCache(int capacityBytes, WorkQueue populationQueue) {
         this.populationQueue = populationQueue;
         table = new EntryTable(capacityBytes, populationQueue);
-        keyFilters = new KeyFilters(table);
+        arena = table.getArena();
+keyFilters = new KeyFilters(table);
         newestRecords = new NewestRecords(table);
-        payload = new byte[table.getMaxContentBytes()];
+        value = new byte[table.getMaxContentBytes()];
         lapBytes = table.getLapBytes();
     }
 
@@ -78,46 +81,36 @@ public final class RecordCache implements AutoCloseable {
         return isThrashing;
     }
 
-    /** Returns the {@code keyHash} of the other methods. */
-    public int hashKey(Slice key) {
-        return table.hashKey(key);
-    }
+    
 
     /** Points {@code target} at the cached record or deletion until the next call, or returns false. */
     public boolean readRecord(long digestHigh, long digestLow, Slice key, int keyHash, RecordView target) {
-        int payloadBytes = isCacheable(key)
-                ? table.readPayload(digestHigh, digestLow, Kind.RECORD, key, keyHash, payload)
-                : EntryTable.NOT_FOUND;
-        if (payloadBytes == EntryTable.NOT_FOUND) {
-            return false;
-        }
-        boolean deleted = payloadBytes == 0;
-        target.getKey().wrap(key);
-        target.getValue().wrap(payload, Long.BYTES, deleted ? 0 : payloadBytes - Long.BYTES);
-        target.setMetadata(deleted ? 0 : Bytes.getLong(payload, 0), deleted, 0);
-        return true;
-    }
+        long entry = findRecord(digestHigh, digestLow, key, keyHash);
+if (entry == EntryTable.NOT_FOUND) {
+return false;
+}
+int valueBytes = table.getPayloadBytes(entry) - Long.BYTES;
+target.getKey().wrap(key);
+if (valueBytes < 0) {
+target.getValue().clear();
+target.setMetadata(0, true, 0);
+} else {
+long address = EntryTable.getPayloadAddress(entry, key.getLength());
+arena.getBytes(address + Long.BYTES, value, 0, valueBytes);
+target.getValue().wrap(value, 0, valueBytes);
+target.setMetadata(arena.getLong(address), false, 0);
+}
+return true;
+}
 
-    /** Caches the present record or deletion of a key. A large or expiring record only removes the old entry. */
-    public void putRecord(Customer customer, RecordView record, int keyHash) {
-        Slice key = record.getKey();
-        int payloadBytes =
-                record.isDeleted() ? 0 : Long.BYTES + record.getValue().getLength();
-        if (!isCacheable(key)) {
-            return;
-        }
-        if (record.getExpiresAtMillis() != 0 || payloadBytes > payload.length - key.getLength()) {
-            table.removeEntry(customer, Kind.RECORD, keyHash);
-            return;
-        }
-        if (!record.isDeleted()) {
-            Bytes.putLong(payload, 0, record.getVersion());
-            record.getValue().copyTo(payload, Long.BYTES);
-        }
-        table.putEntry(customer, Kind.RECORD, key, keyHash, payload, payloadBytes);
-    }
+/** Caches the present record or deletion of a key. A large or expiring record only removes the old entry. */
+public void putRecord(Customer customer, RecordView record, int keyHash) {
+if (isCacheable(record.getKey())) {
+replaceRecord(findRecord(customer.digestHigh, customer.digestLow, record.getKey(), keyHash), customer, record, keyHash);
+}
+}
 
-    public void applyMutations(Customer customer, ChangeView change) {
+public void applyMutations(Customer customer, ChangeView change) {
         if (!table.mayHaveEntries(customer)) {
             return;
         }
@@ -128,12 +121,11 @@ public final class RecordCache implements AutoCloseable {
 
     public void applyMutation(Customer customer, RecordView mutation) {
         Slice key = mutation.getKey();
-        int keyHash = hashKey(key);
+        int keyHash = key.computeHash();
         keyFilters.addKey(customer, keyHash);
-        if (isCacheable(key)
-                && table.findPayload(customer.digestHigh, customer.digestLow, Kind.RECORD, key, keyHash)
-                        != EntryTable.NOT_FOUND) {
-            putRecord(customer, mutation, keyHash);
+        long entry = findRecord(customer.digestHigh, customer.digestLow, key, keyHash);
+if (entry != EntryTable.NOT_FOUND) {
+replaceRecord(entry, customer, mutation, keyHash);
         }
         newestRecords.applyMutation(customer, mutation);
     }
@@ -145,7 +137,7 @@ public final class RecordCache implements AutoCloseable {
 
     /** Zeroes the buffers, which hold parts of the most recent entries. A purge calls it. */
     public void zeroBuffers() {
-        Arrays.fill(payload, (byte) 0);
+        Arrays.fill(value, (byte) 0);
         newestRecords.zeroBuffer();
     }
 
@@ -158,4 +150,24 @@ public final class RecordCache implements AutoCloseable {
     public static boolean isCacheable(Slice key) {
         return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
     }
+
+private long findRecord(long digestHigh, long digestLow, Slice key, int keyHash) {
+return isCacheable(key) ? table.findEntry(digestHigh, digestLow, Kind.RECORD, key, keyHash) : EntryTable.NOT_FOUND;
+}
+
+private void replaceRecord(long oldEntry, Customer customer, RecordView record, int keyHash) {
+Slice key = record.getKey();
+Slice newValue = record.getValue();
+int payloadBytes = record.isDeleted() ? 0 : Long.BYTES + newValue.getLength();
+if (record.getExpiresAtMillis() != 0 || payloadBytes > value.length - key.getLength()) {
+table.removeEntry(customer, Kind.RECORD, keyHash);
+return;
+}
+long entry = table.replaceEntry(oldEntry, customer, Kind.RECORD, key, keyHash, payloadBytes);
+if (entry != EntryTable.NOT_FOUND && !record.isDeleted()) {
+long address = EntryTable.getPayloadAddress(entry, key.getLength());
+arena.putLong(address, record.getVersion());
+arena.putBytes(address + Long.BYTES, newValue.getArray(), newValue.getOffset(), newValue.getLength());
+}
+}
 }

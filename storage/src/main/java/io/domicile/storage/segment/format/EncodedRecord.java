@@ -188,7 +188,12 @@ public final class EncodedRecord {
         return (bytes[offset] & 0xFF) << Byte.SIZE | (bytes[offset + 1] & 0xFF);
     }
 
-    public byte[] copyKey() {
+    /** Points {@code target} at the key, and returns it. */
+public Slice decodeKey(Slice target) {
+return target.wrap(bytes, offset + KEY_OFFSET, getKeyLength());
+}
+
+public byte[] copyKey() {
         return Arrays.copyOfRange(bytes, offset + KEY_OFFSET, getKeyEnd());
     }
 

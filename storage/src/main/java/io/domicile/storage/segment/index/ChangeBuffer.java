@@ -109,9 +109,8 @@ public final class ChangeBuffer {
             return;
         }
         markChanged(customer);
-        RecordView mutation = change.readFirstMutation();
-        for (; mutation != null && customer.changedKeyFilter != FULL_KEY_FILTER; mutation = change.readNextMutation()) {
-            customer.changedKeyFilter |= selectFilterBits(mutation.getKey());
+        for (Slice key = change.readFirstKey(); key != null; key = change.readNextKey()) {
+customer.changedKeyFilter |= selectFilterBits(key);
         }
         Slice mutations = change.getEncodedMutations();
         if (mutations.getLength() <= MAX_NODE_PAGES * maxPageBytes
@@ -357,7 +356,7 @@ public final class ChangeBuffer {
 
     /** A shift uses the lowest six bits of its distance. */
     private static long selectFilterBits(Slice key) {
-        int hash = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+        int hash = key.computeHash();
         return (1L << hash) | (1L << (hash >>> Byte.SIZE));
     }
 

@@ -52,7 +52,7 @@ final class LayerReader {
     /** Caches a filter of the customer's keys, unless it has very many unsaved ones. It does not wait for the disk. */
     void buildKeyFilter(Customer customer, RecordCache cache) {
         if (customer.flushing == null && !isLarge(customer.pending)) {
-            cache.getKeyFilters().putFilter(customer, listPendingKeyHashes(customer, cache), listExtents(customer));
+            cache.getKeyFilters().putFilter(customer, listPendingKeyHashes(customer), listExtents(customer));
         }
     }
 
@@ -77,14 +77,14 @@ final class LayerReader {
         return extents;
     }
 
-    private IntList listPendingKeyHashes(Customer customer, RecordCache cache) {
+    private IntList listPendingKeyHashes(Customer customer) {
         IntList keyHashes = new IntArrayList();
-        buffer.visitUnsortedMutations(customer, mutation -> keyHashes.add(cache.hashKey(mutation.getKey())));
+        buffer.visitUnsortedMutations(customer, mutation -> keyHashes.add(mutation.getKey().computeHash()));
         if (customer.pending != null) {
             MergingCursor cursor = new MergingCursor(extentReader, MergingCursor.MIN_KEY, false);
             customer.pending.addSourcesTo(cursor);
             for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                keyHashes.add(record.hashKey());
+                keyHashes.add(record.decodeKey(new Slice()).computeHash());
             }
         }
         return keyHashes;

@@ -42,7 +42,9 @@ public final class Prefetcher {
     }
 
     public void prefetchChanges() {
-        sink = lookups.loadBuckets() + index.prefetchCustomers(announcedDigestHighs) + lookups.loadEntries();
+        lookups.loadBuckets();
+sink = index.prefetchCustomers(announcedDigestHighs);
+lookups.loadEntries();
         announcedDigestHighs.clear();
     }
 
@@ -56,9 +58,9 @@ public final class Prefetcher {
         for (int position = 0; position < requests.size(); position++) {
             addLookups(requests.get(position));
         }
-        sink = lookups.loadBuckets();
+        lookups.loadBuckets();
         index.prefetchEntries(batchDigestHighs);
-        sink += lookups.loadEntries();
+        lookups.loadEntries();
         batchDigestHighs.clear();
     }
 

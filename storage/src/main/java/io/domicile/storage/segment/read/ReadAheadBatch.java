@@ -55,9 +55,7 @@ final class ReadAheadBatch {
     private int usedBytes;
     private int limitBytes;
 
-    /** Keeps the compiler from removing the loads of {@link #cacheRecords}. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    
 
     ReadAheadBatch(int customerCount) {
         bytes = new byte[customerCount * MAX_COPIED_BYTES];
@@ -82,7 +80,8 @@ final class ReadAheadBatch {
             }
             reader.releaseBlocks();
         }
-        reader.clear();
+        view.clear();
+reader.clear();
     }
 
     /**
@@ -97,7 +96,8 @@ final class ReadAheadBatch {
                 lookups.addRecord(runs.customer.digestLow, runs.keyHashes.getInt(index));
             }
         }
-        prefetchSink = lookups.loadBuckets() + lookups.loadEntries();
+        lookups.loadBuckets();
+lookups.loadEntries();
         int cachedCount = 0;
         for (LoadedRuns runs : customers) {
             Customer customer = runs.customer;
@@ -181,7 +181,7 @@ final class ReadAheadBatch {
             if (record == null || record.compareKey(FIRST_SYSTEM_KEY) >= 0) {
                 return;
             }
-            int keyHash = record.hashKey();
+            int keyHash = record.decodeKey(view.getKey()).computeHash();
             if (!record.isDeleted() && sample.mayContainKey(keyHash) && tryCopyRecord(record, runs.records)) {
                 runs.keyHashes.add(keyHash);
             }

@@ -131,14 +131,14 @@ public final class RecordReader implements AutoCloseable {
             return false;
         }
         readCount++;
-        int keyHash = cache.hashKey(key);
+        int keyHash = key.computeHash();
         if (readAhead.isSampling() && RecordCache.isCacheable(key)) {
             readAhead.sampleKey(keyHash);
         }
         if (cache.readRecord(digestHigh, digestLow, key, keyHash, target)) {
             return !target.isDeleted();
         }
-        KeyFilters.Result filtered = cache.getKeyFilters().testKey(digestHigh, digestLow, keyHash);
+        KeyFilters.Result filtered = cache.getKeyFilters().testKey(digestHigh, digestLow, key, keyHash);
         if (filtered == KeyFilters.Result.ABSENT) {
             return false;
         }

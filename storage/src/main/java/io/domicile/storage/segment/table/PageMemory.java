@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.table;
 
+import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.NativeMemory;
 import io.domicile.storage.disk.NativeMemory.Allocation;
 import io.domicile.storage.disk.WorkQueue;
@@ -19,26 +20,15 @@ import org.jspecify.annotations.Nullable;
  * frames have no gaps and free memory returns to the system.
  *
  * <p>A <em>reference</em> is a page's number and an offset in units of {@link #ALIGNMENT_BYTES}. An <em>address</em> is a
- * native one, which is valid until the next {@link #freePage}. Accesses are not checked against the slabs, because those checks
- * cost more than the accesses, and keep the processor from overlapping cache misses.
+ * native one, which is valid until the next {@link #freePage}. 
  */
-// An access that throws has touched no memory, so the fences need no finally block.
-@SuppressWarnings("ReachabilityFenceUsage")
-public final class PageMemory implements AutoCloseable {
+public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     static final int ALIGNMENT_BYTES = 8;
 
     private static final int FRAMES_PER_SLAB = 32;
 
     /** An access through it throws. */
     private static final long INVALID_ADDRESS = Long.MIN_VALUE;
-
-    @SuppressWarnings("restricted") // Every address comes from getAddress.
-    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
-    private static final VarHandle BYTES = ValueLayout.JAVA_BYTE.varHandle();
-    private static final VarHandle INTS = ValueLayout.JAVA_INT_UNALIGNED.varHandle();
-    private static final VarHandle LONGS =
-            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
 
     private final int pageBytes;
     private final int referenceShift;
@@ -54,9 +44,7 @@ public final class PageMemory implements AutoCloseable {
     private @Nullable WorkQueue populationQueue;
     private boolean isPopulating;
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchAddresses}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
+    
 
     /** {@code pageBytes} is a power of two. */
     public PageMemory(int pageBytes) {
@@ -103,57 +91,7 @@ public final class PageMemory implements AutoCloseable {
         return address | (pageBytes - 1);
     }
 
-    int getByte(long address) {
-        byte value = (byte) BYTES.get(ADDRESS_SPACE, address);
-        // The garbage collector frees the slabs of an instance that was not closed.
-        Reference.reachabilityFence(this);
-        return value;
-    }
-
-    void putByte(long address, int value) {
-        BYTES.set(ADDRESS_SPACE, address, (byte) value);
-        Reference.reachabilityFence(this);
-    }
-
-    public int getInt(long address) {
-        int value = (int) INTS.get(ADDRESS_SPACE, address);
-        Reference.reachabilityFence(this);
-        return value;
-    }
-
-    public void putInt(long address, int value) {
-        INTS.set(ADDRESS_SPACE, address, value);
-        Reference.reachabilityFence(this);
-    }
-
-    /** The least significant byte is first. */
-    public long getLong(long address) {
-        long value = (long) LONGS.get(ADDRESS_SPACE, address);
-        Reference.reachabilityFence(this);
-        return value;
-    }
-
-    public void putLong(long address, long value) {
-        LONGS.set(ADDRESS_SPACE, address, value);
-        Reference.reachabilityFence(this);
-    }
-
-    void copyBytes(long sourceAddress, long targetAddress, int byteCount) {
-        MemorySegment.copy(ADDRESS_SPACE, sourceAddress, ADDRESS_SPACE, targetAddress, byteCount);
-        Reference.reachabilityFence(this);
-    }
-
-    /**
-     * Loads the first {@code count} addresses into the CPU cache. The shorter this
-     * loop is, the more of its misses the processor overlaps.
-     */
-    void prefetchAddresses(long[] addresses, int count) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += getByte(addresses[index]);
-        }
-        prefetchSink = sum;
-    }
+    
 
     /** Returns the number of a page with undefined bytes. */
     int allocatePage() {
