@@ -132,16 +132,16 @@ public final class ChangeView {
     }
 
     /** Like {@link #readFirstMutation}, for an iteration that decodes only the keys. */
-public @Nullable Slice readFirstKey() {
-isCursorOpen = true;
-return mutations.readFirstKey(getEncodedMutations());
-}
+    public @Nullable Slice readFirstKey() {
+        isCursorOpen = true;
+        return mutations.readFirstKey(getEncodedMutations());
+    }
 
-public @Nullable Slice readNextKey() {
-return mutations.readNextKey();
-}
+    public @Nullable Slice readNextKey() {
+        return mutations.readNextKey();
+    }
 
-/** Starts an iteration. The result is valid until the next mutation is read, and null if there is none. */
+    /** Starts an iteration. The result is valid until the next mutation is read, and null if there is none. */
     public @Nullable RecordView readFirstMutation() {
         isCursorOpen = true;
         return mutations.readFirstMutation(getEncodedMutations());

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeaderView {
     private static final HeaderView EMPTY = new HeaderView();
 
-private long sequence;
+    private long sequence;
     private long version;
     private long watermarkMillis;
     private long latestRequestMillis;

@@ -25,23 +25,23 @@ public final class MutationCursor {
     }
 
     /** Starts an iteration that decodes only the keys. */
-public @Nullable Slice readFirstKey(Slice encodedMutations) {
-reader.wrap(encodedMutations);
-return readNextKey();
-}
+    public @Nullable Slice readFirstKey(Slice encodedMutations) {
+        reader.wrap(encodedMutations);
+        return readNextKey();
+    }
 
-public @Nullable Slice readNextKey() {
-if (!reader.hasRemaining()) {
-return null;
-}
-reader.readTag();
-int outerLimit = reader.enterMessage();
-Slice key = mutation.readKey(reader);
-reader.exitMessage(outerLimit);
-return key;
-}
+    public @Nullable Slice readNextKey() {
+        if (!reader.hasRemaining()) {
+            return null;
+        }
+        reader.readTag();
+        int outerLimit = reader.enterMessage();
+        Slice key = mutation.readKey(reader);
+        reader.exitMessage(outerLimit);
+        return key;
+    }
 
-/** Throws {@link MalformedMessageException} unless every mutation decodes. */
+    /** Throws {@link MalformedMessageException} unless every mutation decodes. */
     public void validateMutations(Slice encodedMutations) {
         reader.wrap(encodedMutations);
         while (reader.hasRemaining()) {

@@ -93,6 +93,16 @@ public final class OperationView {
     }
 
     void mergeFields(ProtoReader reader) {
+        // A get has no other field.
+        if (reader.tryReadTag((Operation.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED)) {
+            reader.readBytes(key);
+        }
+        if (reader.hasRemaining()) {
+            mergeRemainingFields(reader);
+        }
+    }
+
+    private void mergeRemainingFields(ProtoReader reader) {
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
             switch (tag) {

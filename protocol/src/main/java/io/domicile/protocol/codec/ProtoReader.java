@@ -18,10 +18,10 @@ public final class ProtoReader {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The highest bit of each byte. */
-static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+    static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
-private static final int MIN_TAG = 1 << 3;
-private static final byte[] EMPTY_ARRAY = new byte[0];
+    private static final int MIN_TAG = 1 << 3;
+    private static final byte[] EMPTY_ARRAY = new byte[0];
 
     private byte[] array = EMPTY_ARRAY;
     private int position;
@@ -58,24 +58,24 @@ private static final byte[] EMPTY_ARRAY = new byte[0];
     }
 
     public int readTag() {
-int start = position;
-if (--remainingFieldCount >= 0 && start < limit && array[start] >= MIN_TAG) {
-position = start + 1;
-return array[start];
-}
-return readLongTag();
-}
+        int start = position;
+        if (--remainingFieldCount >= 0 && start < limit && array[start] >= MIN_TAG) {
+            position = start + 1;
+            return array[start];
+        }
+        return readLongTag();
+    }
 
     /** Moves past the next tag if it is {@code tag}, which has one byte. */
-boolean tryReadTag(int tag) {
-if (position < limit && array[position] == tag) {
-position++;
-return true;
-}
-return false;
-}
+    boolean tryReadTag(int tag) {
+        if (position < limit && array[position] == tag) {
+            position++;
+            return true;
+        }
+        return false;
+    }
 
-public long readVarint() {
+    public long readVarint() {
         if (position < limit && array[position] >= 0) {
             return array[position++];
         }
@@ -128,30 +128,30 @@ public long readVarint() {
 
     /** Like protobuf-java, it ignores the bits above the lowest 32. */
     private int readVarint32() {
-int start = position;
-if (start + 1 < limit) {
-int first = array[start];
-// All bits are set if a second byte follows. Both sizes are common, so a branch would be mispredicted.
-int secondMask = first >> Byte.SIZE;
-int second = array[start + 1] & secondMask;
-if (second >= 0) {
-position = start + 1 - secondMask;
-return (first & 0x7F) | (second << 7);
-}
-}
-return (int) readVarintBytewise();
-}
+        int start = position;
+        if (start + 1 < limit) {
+            int first = array[start];
+            // All bits are set if a second byte follows. Both sizes are common, so a branch would be mispredicted.
+            int secondMask = first >> Byte.SIZE;
+            int second = array[start + 1] & secondMask;
+            if (second >= 0) {
+                position = start + 1 - secondMask;
+                return (first & 0x7F) | (second << 7);
+            }
+        }
+        return (int) readVarintBytewise();
+    }
 
-private int readLongTag() {
-if (remainingFieldCount < 0) {
-throw new MalformedMessageException("a message has too many fields");
-}
-int tag = readVarint32();
-if (tag >>> 3 == 0) {
-throw new MalformedMessageException("a tag has field number 0");
-}
-return tag;
-}
+    private int readLongTag() {
+        if (remainingFieldCount < 0) {
+            throw new MalformedMessageException("a message has too many fields");
+        }
+        int tag = readVarint32();
+        if (tag >>> 3 == 0) {
+            throw new MalformedMessageException("a tag has field number 0");
+        }
+        return tag;
+    }
 
     /** Moves past {@code byteCount} bytes, and returns the offset of the first. */
     private int consumeBytes(int byteCount) {
@@ -164,28 +164,28 @@ return tag;
     }
 
     private MalformedMessageException createTruncationError() {
-return new MalformedMessageException("a field exceeds the remaining " + (limit - position) + " bytes");
-}
+        return new MalformedMessageException("a field exceeds the remaining " + (limit - position) + " bytes");
+    }
 
-/** Decodes a varint of up to 8 bytes from one word, by closing the gaps between its groups of 7 bits. */
-private long readLongVarint() {
-int start = position;
-if (start <= array.length - Long.BYTES) {
-long word = (long) LONGS.get(array, start);
-long endBits = ~word & HIGH_BITS;
-int end = start + (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
-if (endBits != 0 && end <= limit) {
-position = end;
-word &= endBits ^ (endBits - 1);
-word = (word & 0x007F_007F_007F_007FL) | ((word & 0x7F00_7F00_7F00_7F00L) >>> 1);
-word = (word & 0x0000_3FFF_0000_3FFFL) | ((word & 0x3FFF_0000_3FFF_0000L) >>> 2);
-return (word & 0x0FFF_FFFFL) | ((word >>> Integer.SIZE) << 28);
-}
-}
-return readVarintBytewise();
-}
+    /** Decodes a varint of up to 8 bytes from one word, by closing the gaps between its groups of 7 bits. */
+    private long readLongVarint() {
+        int start = position;
+        if (start <= array.length - Long.BYTES) {
+            long word = (long) LONGS.get(array, start);
+            long endBits = ~word & HIGH_BITS;
+            int end = start + (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
+            if (endBits != 0 && end <= limit) {
+                position = end;
+                word &= endBits ^ (endBits - 1);
+                word = (word & 0x007F_007F_007F_007FL) | ((word & 0x7F00_7F00_7F00_7F00L) >>> 1);
+                word = (word & 0x0000_3FFF_0000_3FFFL) | ((word & 0x3FFF_0000_3FFF_0000L) >>> 2);
+                return (word & 0x0FFF_FFFFL) | ((word >>> Integer.SIZE) << 28);
+            }
+        }
+        return readVarintBytewise();
+    }
 
-private long readVarintBytewise() {
+    private long readVarintBytewise() {
         long value = 0;
         for (int shift = 0, offset = position; shift < Long.SIZE && offset < limit; shift += 7) {
             byte next = array[offset++];

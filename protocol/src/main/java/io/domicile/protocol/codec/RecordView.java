@@ -8,9 +8,9 @@ import io.domicile.protocol.wire.StoredRecord;
 /** A reusable {@link StoredRecord} whose key and value are views of another object's bytes. */
 public final class RecordView {
     private static final int KEY_TAG = (StoredRecord.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
-private static final int VALUE_TAG = (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    private static final int VALUE_TAG = (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
-private final Slice key = new Slice();
+    private final Slice key = new Slice();
     private final Slice value = new Slice();
     private long version;
     private boolean deleted;
@@ -72,14 +72,14 @@ private final Slice key = new Slice();
     }
 
     /** Replaces this record by the remaining fields of {@code reader}. A key must be the first field, as every encoder writes it. */
-public RecordView readFields(ProtoReader reader) {
-readKey(reader);
+    public RecordView readFields(ProtoReader reader) {
+        readKey(reader);
         value.clearLength();
         setMetadata(0, false, 0);
-if (reader.tryReadTag(VALUE_TAG)) {
-reader.readBytes(value);
-}
-while (reader.hasRemaining()) {
+        if (reader.tryReadTag(VALUE_TAG)) {
+            reader.readBytes(value);
+        }
+        while (reader.hasRemaining()) {
             int tag = reader.readTag();
             switch (tag) {
                 case KEY_TAG -> throw new MalformedMessageException("the key is not the first field of a record");
@@ -95,15 +95,15 @@ while (reader.hasRemaining()) {
     }
 
     /** Replaces only the key, and returns it. */
-Slice readKey(ProtoReader reader) {
-if (reader.tryReadTag(KEY_TAG)) {
-return reader.readBytes(key);
-}
-key.clearLength();
-return key;
-}
+    Slice readKey(ProtoReader reader) {
+        if (reader.tryReadTag(KEY_TAG)) {
+            return reader.readBytes(key);
+        }
+        key.clearLength();
+        return key;
+    }
 
-/** Writes this record as field {@code fieldNumber} of an enclosing message. */
+    /** Writes this record as field {@code fieldNumber} of an enclosing message. */
     public void writeTo(ProtoWriter writer, int fieldNumber) {
         writer.writeLengthPrefix(
                 fieldNumber,

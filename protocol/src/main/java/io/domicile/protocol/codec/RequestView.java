@@ -85,9 +85,7 @@ public final class RequestView {
     public RequestView wrap(Slice request) {
         clear();
         reader.wrap(encoded.wrap(request)).limitFieldCount(MAX_FIELDS);
-        while (reader.hasRemaining()) {
-            readField(reader.readTag());
-        }
+        readFields(reader);
         if (!hasTransaction() && !hasScan() && !hasProbe()) {
             isWrite = Requests.isWrite(toMessage());
         }
@@ -328,39 +326,44 @@ public final class RequestView {
         return operations[Objects.checkIndex(index, Math.min(operationCount, Limits.MAX_OPERATIONS))];
     }
 
-    private void readField(int tag) {
-        switch (tag) {
-            case (Request.CALL_ID_FIELD_NUMBER << 3) | VARINT -> callId = reader.readVarint();
-            case (Request.DIGEST_HIGH_FIELD_NUMBER << 3) | FIXED64 -> digestHigh = reader.readFixed64();
-            case (Request.DIGEST_LOW_FIELD_NUMBER << 3) | FIXED64 -> digestLow = reader.readFixed64();
-            case (Request.ISSUER_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> readString("issuer", issuer);
-            case (Request.MIN_SEQUENCE_FIELD_NUMBER << 3) | VARINT -> minSequence = reader.readVarint();
-            case (Request.RELAY_FIELD_NUMBER << 3) | VARINT -> relay = reader.readBool();
-            case (Request.QUORUM_READ_FIELD_NUMBER << 3) | VARINT -> quorumRead = reader.readBool();
-            case (Request.REQUEST_ID_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
-                int outerLimit = reader.enterMessage();
-                requestId.mergeFields(reader);
-                reader.exitMessage(outerLimit);
-            }
-            case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(idempotencyKey);
-            case (Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER << 3) | VARINT -> afterUnknownOutcome = reader.readBool();
-            case (Request.CLIENT_REGION_FIELD_NUMBER << 3) | VARINT -> {
-                hasClientRegion = true;
-                clientRegion = (int) reader.readVarint();
-            }
-            case (Request.KEEP_HOME_FIELD_NUMBER << 3) | VARINT -> keepHome = reader.readBool();
-            case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
-            case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
-            case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
-            case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
-            case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
-                readString("home jurisdiction", new Slice());
-            default -> {
-                int fieldNumber = WireFormat.getTagFieldNumber(tag);
-                if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED && CommandCase.forNumber(fieldNumber) != null) {
-                    readCommand(fieldNumber);
-                } else {
-                    reader.skipField(tag);
+    private void readFields(ProtoReader reader) {
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            switch (tag) {
+                case (Request.CALL_ID_FIELD_NUMBER << 3) | VARINT -> callId = reader.readVarint();
+                case (Request.DIGEST_HIGH_FIELD_NUMBER << 3) | FIXED64 -> digestHigh = reader.readFixed64();
+                case (Request.DIGEST_LOW_FIELD_NUMBER << 3) | FIXED64 -> digestLow = reader.readFixed64();
+                case (Request.ISSUER_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> readString("issuer", issuer);
+                case (Request.MIN_SEQUENCE_FIELD_NUMBER << 3) | VARINT -> minSequence = reader.readVarint();
+                case (Request.RELAY_FIELD_NUMBER << 3) | VARINT -> relay = reader.readBool();
+                case (Request.QUORUM_READ_FIELD_NUMBER << 3) | VARINT -> quorumRead = reader.readBool();
+                case (Request.REQUEST_ID_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    int outerLimit = reader.enterMessage();
+                    requestId.mergeFields(reader);
+                    reader.exitMessage(outerLimit);
+                }
+                case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(idempotencyKey);
+                case (Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER << 3) | VARINT ->
+                    afterUnknownOutcome = reader.readBool();
+                case (Request.CLIENT_REGION_FIELD_NUMBER << 3) | VARINT -> {
+                    hasClientRegion = true;
+                    clientRegion = (int) reader.readVarint();
+                }
+                case (Request.KEEP_HOME_FIELD_NUMBER << 3) | VARINT -> keepHome = reader.readBool();
+                case (Request.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+                case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
+                case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
+                case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
+                case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                    readString("home jurisdiction", new Slice());
+                default -> {
+                    int fieldNumber = WireFormat.getTagFieldNumber(tag);
+                    if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED
+                            && CommandCase.forNumber(fieldNumber) != null) {
+                        readCommand(fieldNumber);
+                    } else {
+                        reader.skipField(tag);
+                    }
                 }
             }
         }

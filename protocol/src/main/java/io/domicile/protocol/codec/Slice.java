@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 public final class Slice {
     private static final byte[] EMPTY_ARRAY = new byte[0];
-private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+    private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private byte[] array = EMPTY_ARRAY;
     private int offset;
@@ -36,18 +36,18 @@ private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     public Slice wrap(byte[] array, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, array.length);
-return wrapUnchecked(array, offset, length);
+        return wrapUnchecked(array, offset, length);
     }
 
     /** The caller has checked the range. */
-Slice wrapUnchecked(byte[] array, int offset, int length) {
-this.array = array;
-this.offset = offset;
-this.length = length;
-return this;
-}
+    Slice wrapUnchecked(byte[] array, int offset, int length) {
+        this.array = array;
+        this.offset = offset;
+        this.length = length;
+        return this;
+    }
 
-/** Makes the slice empty, and drops the reference to its array. */
+    /** Makes the slice empty, and drops the reference to its array. */
     public void clear() {
         array = EMPTY_ARRAY;
         offset = 0;
@@ -84,27 +84,29 @@ return this;
     }
 
     /** Returns the 8 bytes from {@code index} on in little-endian order, with zeros beyond the end. The index is below the length. */
-public long getWord(int index) {
-int start = offset + index;
-return truncateWord(start <= array.length - Long.BYTES ? (long) ProtoReader.LONGS.get(array, start) : getLastWord(start), length - index);
-}
+    public long getWord(int index) {
+        int start = offset + index;
+        return truncateWord(
+                start <= array.length - Long.BYTES ? (long) ProtoReader.LONGS.get(array, start) : getLastWord(start),
+                length - index);
+    }
 
-/** Keeps the lowest {@code byteCount} bytes of {@code word}. The count is positive, and may exceed 8. */
-public static long truncateWord(long word, int byteCount) {
-return word & (-1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - byteCount)));
-}
+    /** Keeps the lowest {@code byteCount} bytes of {@code word}. The count is positive, and may exceed 8. */
+    public static long truncateWord(long word, int byteCount) {
+        return word & (-1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - byteCount)));
+    }
 
-/** Returns a hash for tables and filters in memory. No format may depend on it. */
-public int computeHash() {
-long hash = length;
-for (int index = 0; index < length; index += Long.BYTES) {
-hash = (hash ^ getWord(index)) * HASH_MULTIPLIER;
-hash ^= hash >>> Integer.SIZE;
-}
-return (int) ((hash * HASH_MULTIPLIER) >>> Integer.SIZE);
-}
+    /** Returns a hash for tables and filters in memory. No format may depend on it. */
+    public int computeHash() {
+        long hash = length;
+        for (int index = 0; index < length; index += Long.BYTES) {
+            hash = (hash ^ getWord(index)) * HASH_MULTIPLIER;
+            hash ^= hash >>> Integer.SIZE;
+        }
+        return (int) ((hash * HASH_MULTIPLIER) >>> Integer.SIZE);
+    }
 
-public boolean hasSameBytes(Slice other) {
+    public boolean hasSameBytes(Slice other) {
         return Arrays.equals(array, offset, offset + length, other.array, other.offset, other.getEndOffset());
     }
 
@@ -115,7 +117,7 @@ public boolean hasSameBytes(Slice other) {
 
     public boolean isValidUtf8() {
         for (int index = 0; index < length; index += Long.BYTES) {
-if ((getWord(index) & ProtoReader.HIGH_BITS) != 0) {
+            if ((getWord(index) & ProtoReader.HIGH_BITS) != 0) {
                 return UnsafeByteOperations.unsafeWrap(array, offset, length).isValidUtf8();
             }
         }
@@ -144,14 +146,14 @@ if ((getWord(index) & ProtoReader.HIGH_BITS) != 0) {
     }
 
     private long getLastWord(int start) {
-long word = 0;
-for (int index = array.length - 1; index >= start; index--) {
-word = (word << Byte.SIZE) | Byte.toUnsignedLong(array[index]);
-}
-return word;
-}
+        long word = 0;
+        for (int index = array.length - 1; index >= start; index--) {
+            word = (word << Byte.SIZE) | Byte.toUnsignedLong(array[index]);
+        }
+        return word;
+    }
 
-/** Prints only the length, because the bytes may be contents. */
+    /** Prints only the length, because the bytes may be contents. */
     @Override
     public String toString() {
         return "<" + length + " bytes>";

@@ -116,7 +116,10 @@ enum PlantedBug {
     DONE_INSIDE_RESIDENCE_WINDOW(
             "core.move.Eraser", "nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS", "nowMillis", Invariant.RESIDENCY),
     STALE_CACHED_RECORD(
-            "storage.segment.cache.RecordCache", "replaceRecord(entry, customer, mutation, keyHash);", "", Invariant.HISTORY),
+            "storage.segment.cache.RecordCache",
+            "replaceRecord(entry, customer, mutation, keyHash);",
+            "",
+            Invariant.HISTORY),
     STALE_CACHED_SCAN(
             "storage.segment.cache.RecordCache",
             "newestRecords.applyMutation(customer, mutation);",

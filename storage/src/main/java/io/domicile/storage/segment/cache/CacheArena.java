@@ -1,11 +1,10 @@
 package io.domicile.storage.segment.cache;
 
-import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.NativeMemory;
+import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.WorkQueue;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * The memory of a cache: a table, followed by a ring that is allocated in order. A <em>position</em> counts the lines
@@ -26,7 +25,7 @@ final class CacheArena extends UncheckedMemory {
     private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];
 
     private final ByteBuffer bytes;
-private final long tableAddress;
+    private final long tableAddress;
     private final WorkQueue populationQueue;
     private final int ringOffset;
     private final int ringLines;
@@ -76,10 +75,10 @@ private final long tableAddress;
     }
 
     long getTableAddress() {
-return tableAddress;
-}
+        return tableAddress;
+    }
 
-int getBlockBytes() {
+    int getBlockBytes() {
         return blockLines * LINE_BYTES;
     }
 
@@ -124,11 +123,11 @@ int getBlockBytes() {
     }
 
     /** Returns the address of a position that is not evicted. */
-long getAddress(long position) {
-return tableAddress + getOffset(position);
-}
+    long getAddress(long position) {
+        return tableAddress + getOffset(position);
+    }
 
-/** Returns the position of at most one block of zeros, or {@link #NO_POSITION} while memory is being populated. */
+    /** Returns the position of at most one block of zeros, or {@link #NO_POSITION} while memory is being populated. */
     long allocateLines(int lineCount) {
         if (nextPosition + lineCount > blockEndPosition && !tryStartBlock()) {
             return NO_POSITION;
@@ -138,13 +137,13 @@ return tableAddress + getOffset(position);
     }
 
     /** Returns the first address whose access would cause a page fault. */
-long getPopulatedEndAddress() {
-return tableAddress + populatedBytes;
-}
+    long getPopulatedEndAddress() {
+        return tableAddress + populatedBytes;
+    }
 
-void zeroRange(long address, int byteCount) {
-putBytes(address, ZEROS, 0, byteCount);
-}
+    void zeroRange(long address, int byteCount) {
+        putBytes(address, ZEROS, 0, byteCount);
+    }
 
     private boolean tryStartBlock() {
         if ((releaseEndOffset != 0 || getOffset(blockEndPosition) >= limitOffset) && !tryEndLap()) {

@@ -1,7 +1,6 @@
 package io.domicile.storage.segment.cache;
 
 import io.domicile.protocol.codec.ChangeView;
-import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
 import io.domicile.storage.segment.index.Customer;
@@ -43,11 +42,11 @@ public final class CachePrefetch {
         long keyTags = 0;
         addKeyFilter(change.getDigestLow());
         for (Slice key = change.readFirstKey(); key != null && lookupCount < MAX_LOOKUPS; key = change.readNextKey()) {
-if (RecordCache.isCacheable(key)) {
-addRecord(change.getDigestLow(), key);
-}
-keyTags |= 1L << NewestRecords.selectTag(key);
-}
+            if (RecordCache.isCacheable(key)) {
+                addRecord(change.getDigestLow(), key);
+            }
+            keyTags |= 1L << NewestRecords.selectTag(key);
+        }
         return keyTags;
     }
 
@@ -59,14 +58,14 @@ keyTags |= 1L << NewestRecords.selectTag(key);
     }
 
     public void loadBuckets() {
-table.prefetchBuckets(lookups, lookupCount);
-}
+        table.prefetchBuckets(lookups, lookupCount);
+    }
 
-/** Ends the batch. */
-public void loadEntries() {
-table.prefetchEntries(lookups, lookupCount);
-lookupCount = 0;
-}
+    /** Ends the batch. */
+    public void loadEntries() {
+        table.prefetchEntries(lookups, lookupCount);
+        lookupCount = 0;
+    }
 
     private void addLookup(long hash) {
         if (lookupCount < MAX_LOOKUPS) {

@@ -1,14 +1,14 @@
 package io.domicile.storage.segment.cache;
 
-import io.domicile.storage.segment.format.Bytes;
-import java.nio.ByteOrder;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
 import io.domicile.storage.segment.format.BloomFilter;
+import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.index.Customer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +63,14 @@ public final class KeyFilters {
         }
         int copyCount = arena.getShort(filter + COPY_COUNT_OFFSET);
         long address = filter + WORDS_OFFSET + (long) arena.getShort(filter + WORD_COUNT_OFFSET) * Long.BYTES;
-int keyChecksum = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
-for (int index = 0; index < copyCount; index++) {
-int copyBytes = arena.getInt(address);
-int copyOffset = (int) (address - arena.getTableAddress()) + Integer.BYTES;
-if (BloomFilter.mayContainKey(arena.getBytes(), copyOffset, copyBytes, keyChecksum)) {
-return Result.MAY_EXIST;
-}
-address += Integer.BYTES + copyBytes;
+        int keyChecksum = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+        for (int index = 0; index < copyCount; index++) {
+            int copyBytes = arena.getInt(address);
+            int copyOffset = (int) (address - arena.getTableAddress()) + Integer.BYTES;
+            if (BloomFilter.mayContainKey(arena.getBytes(), copyOffset, copyBytes, keyChecksum)) {
+                return Result.MAY_EXIST;
+            }
+            address += Integer.BYTES + copyBytes;
         }
         return copyCount == WITHOUT_COPIES ? Result.UNCHANGED : Result.ABSENT;
     }
@@ -116,9 +116,9 @@ address += Integer.BYTES + copyBytes;
     }
 
     /** Returns the address of the payload, or {@link EntryTable#NOT_FOUND}. */
-private long findFilter(long digestHigh, long digestLow) {
+    private long findFilter(long digestHigh, long digestLow) {
         long entry = table.findEntry(digestHigh, digestLow, Kind.KEY_FILTER);
-return entry == EntryTable.NOT_FOUND ? entry : EntryTable.getPayloadAddress(entry, 0);
+        return entry == EntryTable.NOT_FOUND ? entry : EntryTable.getPayloadAddress(entry, 0);
     }
 
     /** Returns the number of keys that can still be added. */
@@ -128,13 +128,12 @@ return entry == EntryTable.NOT_FOUND ? entry : EntryTable.getPayloadAddress(entr
         long newWord = word | selectBits(keyHash);
         int spareKeyCount = arena.getInt(filter) - (newWord == word ? 0 : 1);
         arena.putLong(wordAddress, newWord);
-arena.putInt(filter, spareKeyCount);
+        arena.putInt(filter, spareKeyCount);
         return spareKeyCount;
     }
 
     private long selectWord(long filter, int keyHash) {
-        long index =
-                (Integer.toUnsignedLong(keyHash) * arena.getShort(filter + WORD_COUNT_OFFSET)) >>> Integer.SIZE;
+        long index = (Integer.toUnsignedLong(keyHash) * arena.getShort(filter + WORD_COUNT_OFFSET)) >>> Integer.SIZE;
         return filter + WORDS_OFFSET + index * Long.BYTES;
     }
 

@@ -30,7 +30,7 @@ public final class NewestRecords {
     private static final int ANY_TAG = RecordStore.SYSTEM_KEY_PREFIX & Customer.MAX_PREFIX_TAG;
 
     private final EntryTable table;
-    
+
     private final byte[] payload;
     private int payloadBytes;
     private int readOffset;
@@ -151,12 +151,12 @@ public final class NewestRecords {
 
     private boolean tryLoadPayload(long digestHigh, long digestLow) {
         long entry = table.findEntry(digestHigh, digestLow, Kind.NEWEST_RECORDS);
-if (entry == EntryTable.NOT_FOUND) {
-return false;
-}
-payloadBytes = table.getPayloadBytes(entry);
-table.getArena().getBytes(EntryTable.getPayloadAddress(entry, 0), payload, 0, payloadBytes);
-return true;
+        if (entry == EntryTable.NOT_FOUND) {
+            return false;
+        }
+        payloadBytes = table.getPayloadBytes(entry);
+        table.getArena().getBytes(EntryTable.getPayloadAddress(entry, 0), payload, 0, payloadBytes);
+        return true;
     }
 
     /** Returns whether a scan of the payload's prefix covers {@code key}. */

@@ -6,7 +6,6 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.cache.EntryTable.Kind;
-import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.index.Customer;
 import java.util.Arrays;
 
@@ -23,7 +22,7 @@ public final class RecordCache implements AutoCloseable {
 
     private final WorkQueue populationQueue;
     private final EntryTable table;
-private final CacheArena arena;
+    private final CacheArena arena;
     private final KeyFilters keyFilters;
     private final NewestRecords newestRecords;
     private final byte[] value;
@@ -36,7 +35,7 @@ private final CacheArena arena;
         this.populationQueue = populationQueue;
         table = new EntryTable(capacityBytes, populationQueue);
         arena = table.getArena();
-keyFilters = new KeyFilters(table);
+        keyFilters = new KeyFilters(table);
         newestRecords = new NewestRecords(table);
         value = new byte[table.getMaxContentBytes()];
         lapBytes = table.getLapBytes();
@@ -81,36 +80,38 @@ keyFilters = new KeyFilters(table);
         return isThrashing;
     }
 
-    
-
     /** Points {@code target} at the cached record or deletion until the next call, or returns false. */
     public boolean readRecord(long digestHigh, long digestLow, Slice key, int keyHash, RecordView target) {
         long entry = findRecord(digestHigh, digestLow, key, keyHash);
-if (entry == EntryTable.NOT_FOUND) {
-return false;
-}
-int valueBytes = table.getPayloadBytes(entry) - Long.BYTES;
-target.getKey().wrap(key);
-if (valueBytes < 0) {
-target.getValue().clear();
-target.setMetadata(0, true, 0);
-} else {
-long address = EntryTable.getPayloadAddress(entry, key.getLength());
-arena.getBytes(address + Long.BYTES, value, 0, valueBytes);
-target.getValue().wrap(value, 0, valueBytes);
-target.setMetadata(arena.getLong(address), false, 0);
-}
-return true;
-}
+        if (entry == EntryTable.NOT_FOUND) {
+            return false;
+        }
+        int valueBytes = table.getPayloadBytes(entry) - Long.BYTES;
+        target.getKey().wrap(key);
+        if (valueBytes < 0) {
+            target.getValue().clear();
+            target.setMetadata(0, true, 0);
+        } else {
+            long address = EntryTable.getPayloadAddress(entry, key.getLength());
+            arena.getBytes(address + Long.BYTES, value, 0, valueBytes);
+            target.getValue().wrap(value, 0, valueBytes);
+            target.setMetadata(arena.getLong(address), false, 0);
+        }
+        return true;
+    }
 
-/** Caches the present record or deletion of a key. A large or expiring record only removes the old entry. */
-public void putRecord(Customer customer, RecordView record, int keyHash) {
-if (isCacheable(record.getKey())) {
-replaceRecord(findRecord(customer.digestHigh, customer.digestLow, record.getKey(), keyHash), customer, record, keyHash);
-}
-}
+    /** Caches the present record or deletion of a key. A large or expiring record only removes the old entry. */
+    public void putRecord(Customer customer, RecordView record, int keyHash) {
+        if (isCacheable(record.getKey())) {
+            replaceRecord(
+                    findRecord(customer.digestHigh, customer.digestLow, record.getKey(), keyHash),
+                    customer,
+                    record,
+                    keyHash);
+        }
+    }
 
-public void applyMutations(Customer customer, ChangeView change) {
+    public void applyMutations(Customer customer, ChangeView change) {
         if (!table.mayHaveEntries(customer)) {
             return;
         }
@@ -124,8 +125,8 @@ public void applyMutations(Customer customer, ChangeView change) {
         int keyHash = key.computeHash();
         keyFilters.addKey(customer, keyHash);
         long entry = findRecord(customer.digestHigh, customer.digestLow, key, keyHash);
-if (entry != EntryTable.NOT_FOUND) {
-replaceRecord(entry, customer, mutation, keyHash);
+        if (entry != EntryTable.NOT_FOUND) {
+            replaceRecord(entry, customer, mutation, keyHash);
         }
         newestRecords.applyMutation(customer, mutation);
     }
@@ -151,23 +152,25 @@ replaceRecord(entry, customer, mutation, keyHash);
         return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
     }
 
-private long findRecord(long digestHigh, long digestLow, Slice key, int keyHash) {
-return isCacheable(key) ? table.findEntry(digestHigh, digestLow, Kind.RECORD, key, keyHash) : EntryTable.NOT_FOUND;
-}
+    private long findRecord(long digestHigh, long digestLow, Slice key, int keyHash) {
+        return isCacheable(key)
+                ? table.findEntry(digestHigh, digestLow, Kind.RECORD, key, keyHash)
+                : EntryTable.NOT_FOUND;
+    }
 
-private void replaceRecord(long oldEntry, Customer customer, RecordView record, int keyHash) {
-Slice key = record.getKey();
-Slice newValue = record.getValue();
-int payloadBytes = record.isDeleted() ? 0 : Long.BYTES + newValue.getLength();
-if (record.getExpiresAtMillis() != 0 || payloadBytes > value.length - key.getLength()) {
-table.removeEntry(customer, Kind.RECORD, keyHash);
-return;
-}
-long entry = table.replaceEntry(oldEntry, customer, Kind.RECORD, key, keyHash, payloadBytes);
-if (entry != EntryTable.NOT_FOUND && !record.isDeleted()) {
-long address = EntryTable.getPayloadAddress(entry, key.getLength());
-arena.putLong(address, record.getVersion());
-arena.putBytes(address + Long.BYTES, newValue.getArray(), newValue.getOffset(), newValue.getLength());
-}
-}
+    private void replaceRecord(long oldEntry, Customer customer, RecordView record, int keyHash) {
+        Slice key = record.getKey();
+        Slice newValue = record.getValue();
+        int payloadBytes = record.isDeleted() ? 0 : Long.BYTES + newValue.getLength();
+        if (record.getExpiresAtMillis() != 0 || payloadBytes > value.length - key.getLength()) {
+            table.removeEntry(customer, Kind.RECORD, keyHash);
+            return;
+        }
+        long entry = table.replaceEntry(oldEntry, customer, Kind.RECORD, key, keyHash, payloadBytes);
+        if (entry != EntryTable.NOT_FOUND && !record.isDeleted()) {
+            long address = EntryTable.getPayloadAddress(entry, key.getLength());
+            arena.putLong(address, record.getVersion());
+            arena.putBytes(address + Long.BYTES, newValue.getArray(), newValue.getOffset(), newValue.getLength());
+        }
+    }
 }

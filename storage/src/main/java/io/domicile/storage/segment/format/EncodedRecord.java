@@ -189,11 +189,11 @@ public final class EncodedRecord {
     }
 
     /** Points {@code target} at the key, and returns it. */
-public Slice decodeKey(Slice target) {
-return target.wrap(bytes, offset + KEY_OFFSET, getKeyLength());
-}
+    public Slice decodeKey(Slice target) {
+        return target.wrap(bytes, offset + KEY_OFFSET, getKeyLength());
+    }
 
-public byte[] copyKey() {
+    public byte[] copyKey() {
         return Arrays.copyOfRange(bytes, offset + KEY_OFFSET, getKeyEnd());
     }
 

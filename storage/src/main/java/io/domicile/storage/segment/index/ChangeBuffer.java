@@ -4,7 +4,6 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;
-import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -110,7 +109,7 @@ public final class ChangeBuffer {
         }
         markChanged(customer);
         for (Slice key = change.readFirstKey(); key != null; key = change.readNextKey()) {
-customer.changedKeyFilter |= selectFilterBits(key);
+            customer.changedKeyFilter |= selectFilterBits(key);
         }
         Slice mutations = change.getEncodedMutations();
         if (mutations.getLength() <= MAX_NODE_PAGES * maxPageBytes

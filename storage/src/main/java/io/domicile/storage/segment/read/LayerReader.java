@@ -79,7 +79,8 @@ final class LayerReader {
 
     private IntList listPendingKeyHashes(Customer customer) {
         IntList keyHashes = new IntArrayList();
-        buffer.visitUnsortedMutations(customer, mutation -> keyHashes.add(mutation.getKey().computeHash()));
+        buffer.visitUnsortedMutations(
+                customer, mutation -> keyHashes.add(mutation.getKey().computeHash()));
         if (customer.pending != null) {
             MergingCursor cursor = new MergingCursor(extentReader, MergingCursor.MIN_KEY, false);
             customer.pending.addSourcesTo(cursor);

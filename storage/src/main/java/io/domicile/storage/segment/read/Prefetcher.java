@@ -43,8 +43,8 @@ public final class Prefetcher {
 
     public void prefetchChanges() {
         lookups.loadBuckets();
-sink = index.prefetchCustomers(announcedDigestHighs);
-lookups.loadEntries();
+        sink = index.prefetchCustomers(announcedDigestHighs);
+        lookups.loadEntries();
         announcedDigestHighs.clear();
     }
 

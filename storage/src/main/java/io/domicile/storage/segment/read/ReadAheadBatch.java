@@ -55,8 +55,6 @@ final class ReadAheadBatch {
     private int usedBytes;
     private int limitBytes;
 
-    
-
     ReadAheadBatch(int customerCount) {
         bytes = new byte[customerCount * MAX_COPIED_BYTES];
     }
@@ -81,7 +79,7 @@ final class ReadAheadBatch {
             reader.releaseBlocks();
         }
         view.clear();
-reader.clear();
+        reader.clear();
     }
 
     /**
@@ -97,7 +95,7 @@ reader.clear();
             }
         }
         lookups.loadBuckets();
-lookups.loadEntries();
+        lookups.loadEntries();
         int cachedCount = 0;
         for (LoadedRuns runs : customers) {
             Customer customer = runs.customer;

@@ -1,16 +1,11 @@
 package io.domicile.storage.segment.table;
 
-import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.NativeMemory;
 import io.domicile.storage.disk.NativeMemory.Allocation;
+import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.WorkQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
-import java.lang.ref.Reference;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * frames have no gaps and free memory returns to the system.
  *
  * <p>A <em>reference</em> is a page's number and an offset in units of {@link #ALIGNMENT_BYTES}. An <em>address</em> is a
- * native one, which is valid until the next {@link #freePage}. 
+ * native one, which is valid until the next {@link #freePage}.
  */
 public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     static final int ALIGNMENT_BYTES = 8;
@@ -43,8 +38,6 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
 
     private @Nullable WorkQueue populationQueue;
     private boolean isPopulating;
-
-    
 
     /** {@code pageBytes} is a power of two. */
     public PageMemory(int pageBytes) {
@@ -90,8 +83,6 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     long getLastPageAddress(long address) {
         return address | (pageBytes - 1);
     }
-
-    
 
     /** Returns the number of a page with undefined bytes. */
     int allocatePage() {
