@@ -1,12 +1,15 @@
 package io.domicile.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,37 @@ class CodecTest {
                             .parseFrom(padded, 0, length));
         }
         assertThat(rejectedCount).isBetween(10_000, 45_000);
+    }
+
+    @Test
+    void wordsIgnoreTheBytesAroundASlice() {
+        for (int iteration = 0; iteration < 5_000; iteration++) {
+            byte[] array = new byte[random.nextInt(40)];
+            random.nextBytes(array);
+            int offset = random.nextInt(array.length + 1);
+            Slice slice = new Slice().wrap(array, offset, random.nextInt(array.length - offset + 1));
+            ByteBuffer padded =
+                    ByteBuffer.wrap(Arrays.copyOf(slice.toByteArray(), 48)).order(ByteOrder.LITTLE_ENDIAN);
+
+            for (int index = 0; index < slice.getLength(); index++) {
+                assertThat(slice.getWord(index)).isEqualTo(padded.getLong(index));
+            }
+            assertThat(slice.computeHash())
+                    .isEqualTo(Slice.copyOf(slice.toByteString()).computeHash());
+            assertThat(slice.isValidUtf8()).isEqualTo(slice.toByteString().isValidUtf8());
+        }
+    }
+
+    /** An iteration over keys reads only the first field, so it would miss this key. */
+    @Test
+    void rejectsAKeyAfterAnotherField() {
+        ProtoWriter writer = new ProtoWriter();
+        writer.writeVarint(StoredRecord.VERSION_FIELD_NUMBER, 7);
+        writer.writeBytes(StoredRecord.KEY_FIELD_NUMBER, ByteString.copyFromUtf8("key"));
+
+        assertThatThrownBy(() -> new RecordView().readFields(new ProtoReader().wrap(writer.getSlice())))
+                .isInstanceOf(MalformedMessageException.class)
+                .hasMessageContaining("first field");
     }
 
     private StoredRecord createRecord(int maxValueBytes) {
