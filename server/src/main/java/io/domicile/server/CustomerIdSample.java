@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
+import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
@@ -62,8 +63,8 @@ final class CustomerIdSample {
             return;
         }
         try {
-            Change change = Entry.parseFrom(
-                            LogRecord.parseFrom(record).getEntry().getEntry())
+            Change change = Entry.parseFrom(EntryRecordView.copyEntry(LogRecord.parseFrom(record))
+                            .toByteArray())
                     .getChange();
             change.getMutationsList().stream()
                     .filter(mutation -> mutation.getKey().equals(SystemKeys.CUSTOMER_ID))

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.cli.audit.ResidenceRules.Generation;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.EntryRecordView;
+import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
@@ -99,10 +101,11 @@ final class ShardAudit {
     private void addRecord(Path logDirectory, ByteString record, boolean isListed) {
         try {
             addChange(
-                    Entry.parseFrom(LogRecord.parseFrom(record).getEntry().getEntry())
+                    Entry.parseFrom(EntryRecordView.copyEntry(LogRecord.parseFrom(record))
+                                    .toByteArray())
                             .getChange(),
                     isListed);
-        } catch (InvalidProtocolBufferException e) {
+        } catch (InvalidProtocolBufferException | MalformedMessageException e) {
             addUnattributedFinding(logDirectory, "a record of " + record.size() + " bytes does not decode");
         }
     }

@@ -1,9 +1,9 @@
 package io.domicile.core.partition;
 
-import com.google.protobuf.CodedOutputStream;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.runtime.Durability;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogRecord;
 
@@ -17,7 +17,7 @@ final class EntryRecordWriter {
         this.durability = durability;
     }
 
-    /** An entry with contents is written scrubbed, followed by an erasable field that overrides it with the whole entry. */
+    /** An entry with contents is written scrubbed, followed by an erasable field with its mutations. */
     void appendEntry(GroupIdentity identity, long index, PartitionEntry entry) {
 
         encodePermanentPart(identity, index, entry);
@@ -25,14 +25,13 @@ final class EntryRecordWriter {
             durability.append(record.getSlice());
             return;
         }
-        int sizeBytes = entry.getSizeBytes();
+        Slice mutations = entry.getChange().getEncodedMutations();
         contentsPrefix.clear();
         contentsPrefix.writeLengthPrefix(
                 LogRecord.ENTRY_FIELD_NUMBER,
-                CodedOutputStream.computeUInt32Size(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes) + sizeBytes);
-        contentsPrefix.writeLengthPrefix(IndexedEntry.ENTRY_FIELD_NUMBER, sizeBytes);
-        contentsPrefix.writeRawBytes(entry.getPrefix());
-        durability.append(record.getSlice(), entry.getChange(), contentsPrefix.getSlice(), entry.getBody());
+                ProtoWriter.computeFieldBytes(IndexedEntry.MUTATIONS_FIELD_NUMBER, mutations));
+        contentsPrefix.writeLengthPrefix(IndexedEntry.MUTATIONS_FIELD_NUMBER, mutations.getLength());
+        durability.append(record.getSlice(), entry.getChange(), contentsPrefix.getSlice(), mutations);
     }
 
     private void encodePermanentPart(GroupIdentity identity, long index, PartitionEntry entry) {

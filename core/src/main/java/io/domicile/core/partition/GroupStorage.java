@@ -6,6 +6,7 @@ import io.domicile.core.raft.LogReplayer;
 import io.domicile.core.raft.LogStorage;
 import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.HybridClock;
+import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.HardState;
@@ -39,8 +40,7 @@ public final class GroupStorage implements LogStorage {
         switch (record.getBodyCase()) {
             case HARD_STATE -> replayer.replayHardState(record.getHardState());
             case ENTRY -> {
-                PartitionEntry entry =
-                        new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry()));
+                PartitionEntry entry = new PartitionEntry().wrap(EntryRecordView.copyEntry(record));
                 hybridClock.observeTime(entry.getCommitTime());
                 replayer.replayEntry(record.getEntry().getIndex(), entry);
             }

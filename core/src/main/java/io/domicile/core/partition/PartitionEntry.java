@@ -27,6 +27,9 @@ public final class PartitionEntry implements LogEntry {
     private long term;
     private boolean hasChange;
 
+    /** The field of the change that {@link #prefix} holds, or 0. */
+    private int prefixedRetentionSeconds;
+
     /** The decoded entry, if it has more than a term and a change. */
     private @Nullable Entry controlEntry;
 
@@ -47,6 +50,7 @@ public final class PartitionEntry implements LogEntry {
     /** Views an encoded entry, or throws {@link MalformedMessageException}. */
     public PartitionEntry wrap(Slice encoded) {
         prefix.clear();
+        prefixedRetentionSeconds = 0;
         term = 0;
         hasChange = false;
         boolean hasControlFields = false;
@@ -80,6 +84,7 @@ public final class PartitionEntry implements LogEntry {
                                 Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER, journalRetentionSeconds));
         prefix.writeVarint(Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER, journalRetentionSeconds);
         change.wrap(body.wrap(encodedChange));
+        prefixedRetentionSeconds = journalRetentionSeconds;
         term = leaderTerm;
         hasChange = true;
         controlEntry = null;
@@ -173,6 +178,7 @@ public final class PartitionEntry implements LogEntry {
     void writeWithoutContents(ProtoWriter writer) {
         writer.writeVarint(Entry.TERM_FIELD_NUMBER, term);
         int changeOffset = writer.beginMessage(Entry.CHANGE_FIELD_NUMBER);
+        writer.writeVarint(Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER, prefixedRetentionSeconds);
         change.writeWithoutContents(writer);
         writer.endMessage(changeOffset);
     }

@@ -15,7 +15,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.ReleaseStatement;
 import io.domicile.protocol.wire.Signed;
@@ -113,8 +113,7 @@ public final class ReplicaLifecycle {
             return;
         }
         if (record.hasEntry() && record.getEntry().getIndex() == DetachedChanges.NO_INDEX) {
-            PartitionEntry entry =
-                    new PartitionEntry().wrap(Slice.copyOf(record.getEntry().getEntry()));
+            PartitionEntry entry = new PartitionEntry().wrap(EntryRecordView.copyEntry(record));
             partition.getDetachedChanges().restoreChange(entry.getChange().toMessage(), record.getHome());
             return;
         }

@@ -151,7 +151,7 @@ public final class ChangeView {
         return mutations.readNextMutation();
     }
 
-    /** Writes the fields of this change as scrubbed. If it has mutations, the result is no longer than the original. */
+    /** Writes the fields of this change except its mutations, and then {@code scrubbed}. If it has mutations, the result is no longer than the original. */
     public void writeWithoutContents(ProtoWriter writer) {
         writer.writeRawBytes(selectPart(encoded.getOffset(), mutationsOffset));
         writer.writeRawBytes(selectPart(mutationsEndOffset, encoded.getEndOffset()));

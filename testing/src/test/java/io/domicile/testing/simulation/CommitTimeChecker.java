@@ -4,7 +4,7 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -66,7 +66,7 @@ final class CommitTimeChecker {
                                 record.getPartition(),
                                 record.getHome(),
                                 record.getEntry().getIndex()),
-                        Slice.copyOf(record.getEntry().getEntry()).parseMessage(Entry.parser()));
+                        EntryRecordView.copyEntry(record).parseMessage(Entry.parser()));
             }
         }
 

@@ -2,7 +2,7 @@ package io.domicile.testing.simulation;
 
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Entry;
@@ -22,7 +22,7 @@ record LoggedChange(Digest digest, int home, Change change) {
 
     /** Returns no change for the catalog, or for a record without one. */
     static Optional<LoggedChange> parseRecord(LogRecord record) {
-        Entry entry = Slice.copyOf(record.getEntry().getEntry()).parseMessage(Entry.parser());
+        Entry entry = EntryRecordView.copyEntry(record).parseMessage(Entry.parser());
         Digest digest =
                 new Digest(entry.getChange().getDigestHigh(), entry.getChange().getDigestLow());
         return entry.hasChange() && !digest.isCatalog()
