@@ -104,6 +104,14 @@ public final class BlockingClient {
         return awaitResult(() -> client.transact(customerId, operations, options));
     }
 
+    public PartResults transactAcross(List<Part> parts) {
+        return awaitResult(() -> client.transactAcross(parts));
+    }
+
+    public PartResults transactAcross(List<Part> parts, RequestOptions options) {
+        return awaitResult(() -> client.transactAcross(parts, options));
+    }
+
     public Placement rehome(String customerId, String home) {
         return awaitResult(() -> client.rehome(customerId, home));
     }

@@ -182,7 +182,11 @@ public final class ClientBuilder {
                     isolationCheck));
         }
         DomicileClient client = new DomicileClient(
-                sharedTopology, secret, location, new CallDispatcher(workers, ownedGroup, closeAction));
+                sharedTopology,
+                secret,
+                location,
+                new CallDispatcher(workers, ownedGroup, closeAction),
+                settings.requestTimeoutMillis());
         client.setKeepHome(keepHome);
         return client;
     }

@@ -7,6 +7,7 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ExportPage;
@@ -46,6 +47,7 @@ public final class DomicileClient implements AutoCloseable {
     private final RequestSender sender;
     private final CustomerPager pager;
     private final FeedReader feed;
+    private final PartSender partSender;
 
     // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
     private final BiFunction<ResponseView, RequestTrace, GetResult> getDecoder;
@@ -53,7 +55,11 @@ public final class DomicileClient implements AutoCloseable {
     private final BiFunction<ResponseView, RequestTrace, TransactionResult> transactionDecoder;
 
     DomicileClient(
-            SharedTopology topology, byte[] clusterSecret, Topology.Location location, CallDispatcher dispatcher) {
+            SharedTopology topology,
+            byte[] clusterSecret,
+            Topology.Location location,
+            CallDispatcher dispatcher,
+            long requestTimeoutMillis) {
         this.topology = topology;
         this.location = location;
         this.dispatcher = dispatcher;
@@ -67,6 +73,7 @@ public final class DomicileClient implements AutoCloseable {
         this.sender = new RequestSender(topology.getTopology(), decoder, dispatcher);
         pager = new CustomerPager(topology.getTopology(), sender, decoder);
         feed = new FeedReader(topology.getTopology(), decoder.getJurisdiction(), sender, encoder);
+        partSender = new PartSender(topology.getTopology(), encoder, decoder, dispatcher, requestTimeoutMillis);
         getDecoder = decoder::decodeGet;
         writeDecoder = decoder::decodeWrite;
         transactionDecoder = decoder::decodeTransaction;
@@ -265,6 +272,19 @@ public final class DomicileClient implements AutoCloseable {
         sender.sendCall(call, listener);
     }
 
+    /**
+     * Applies the parts of 2 to 8 customers of this jurisdiction atomically, or none. All but the last are locked briefly, so
+     * put the busiest customer last. See {@link DomicileException#getPartIndex}.
+     */
+    public CompletableFuture<PartResults> transactAcross(List<Part> parts) {
+        return transactAcross(parts, RequestOptions.DEFAULT);
+    }
+
+    /** The first part's customer stores the idempotency key, so a repeat must have the same parts in the same order. */
+    public CompletableFuture<PartResults> transactAcross(List<Part> parts, RequestOptions options) {
+        return partSender.sendParts(parts, options);
+    }
+
     /** Makes another region of this jurisdiction the customer's home. No data is copied. */
     public CompletableFuture<Placement> rehome(String customerId, String home) {
         return rehome(customerId, home, null, RequestOptions.DEFAULT);
@@ -459,6 +479,12 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 
+    CompletableFuture<ControlResult> sendControl(Request request) {
+        return sender.sendRequest(
+                () -> new Slice().wrap(request.toByteArray()),
+                (response, trace) -> response.toMessage().getControlResult());
+    }
+
     CompletableFuture<ScanResult> scanCatalog(Scan scan) {
         return sender.sendRequest(
                 () -> encoder.encodeCatalogRequest(Request.newBuilder().setScan(scan)),
@@ -468,6 +494,7 @@ public final class DomicileClient implements AutoCloseable {
     /** Closes all connections. Unfinished requests fail with {@code unavailable} or {@code outcome_unknown}. */
     @Override
     public void close() {
+        partSender.awaitCleanup();
         dispatcher.close();
     }
 

@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.TransactionParts;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import java.util.Map;
@@ -59,6 +60,11 @@ public final class DomicileException extends RuntimeException {
         return failure.hasOperationIndex() ? OptionalInt.of(failure.getOperationIndex()) : OptionalInt.empty();
     }
 
+    /** Returns the index of the part that caused the failure of a transaction across customers. */
+    public OptionalInt getPartIndex() {
+        return failure.hasPartIndex() ? OptionalInt.of(failure.getPartIndex()) : OptionalInt.empty();
+    }
+
     /** Returns where the customer resides, as far as this jurisdiction knows. */
     public Optional<String> getHintJurisdiction() {
         return Optional.of(failure.getHintJurisdiction()).filter(name -> !name.isEmpty());
@@ -82,5 +88,9 @@ public final class DomicileException extends RuntimeException {
 
     DomicileException copyWithStackTrace() {
         return new DomicileException(code, failure, trace, true);
+    }
+
+    DomicileException copyWithPartIndex(int index) {
+        return new DomicileException(code, TransactionParts.addPartIndex(failure, index), trace, false);
     }
 }

@@ -1,7 +1,9 @@
 package io.domicile.client;
 
+import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -48,5 +50,10 @@ public final class OperatorCalls {
 
     public static CompletableFuture<ScanResult> scanCatalog(DomicileClient client, Scan scan) {
         return client.scanCatalog(scan);
+    }
+
+    /** Sends a request that has a {@code transaction_control}. */
+    public static CompletableFuture<ControlResult> sendControl(DomicileClient client, Request request) {
+        return client.sendControl(request);
     }
 }

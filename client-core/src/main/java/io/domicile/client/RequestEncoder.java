@@ -2,6 +2,7 @@ package io.domicile.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.domicile.client.internal.TransactionParts;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Requests;
@@ -14,6 +15,7 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,27 @@ final class RequestEncoder {
         Slice request = writer.getSlice();
         call.prepareTransaction(request, digest, issuer, options.quorumRead(), isWrite);
         return request;
+    }
+
+    /** Only the first part gets the idempotency key of {@code options}. */
+    TransactionParts encodeParts(List<Part> parts, RequestOptions options) {
+        throwIfFailed(TransactionParts.validatePartCount(parts.size()));
+        RequestOptions withoutKey =
+                new RequestOptions(Contents.EMPTY, false, options.maxReadBytes(), options.keepHome());
+
+        List<Slice> requests = new ArrayList<>(parts.size());
+        for (Part part : parts) {
+            try {
+                requests.add(encodeTransaction(
+                        part.customerId(),
+                        part.operations(),
+                        requests.isEmpty() ? options : withoutKey,
+                        ListenerCall.acquireCall()));
+            } catch (DomicileException e) {
+                throw e.copyWithPartIndex(requests.size());
+            }
+        }
+        return new TransactionParts(requests, digester.get());
     }
 
     Slice encodeScan(

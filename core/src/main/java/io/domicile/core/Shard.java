@@ -14,6 +14,7 @@ import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
@@ -277,6 +278,11 @@ public final class Shard {
             }
         }
         return false;
+    }
+
+    /** Returns at most {@code maxCount} customers for the shard's {@link WorkAgent}. The host calls it at each of its ticks. */
+    public List<WorkAgent.DueCustomer> pollDueCustomers(int maxCount) {
+        return components.dueCustomers.pollDueCustomers(maxCount);
     }
 
     public boolean isBusy() {

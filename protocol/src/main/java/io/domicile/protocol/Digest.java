@@ -1,6 +1,8 @@
 package io.domicile.protocol;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The keyed 128-bit digest of a customer id. Digests are ordered as unsigned integers. */
 public record Digest(long high, long low) implements Comparable<Digest> {
@@ -21,6 +23,15 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     /** Returns whether {@code text} is a digest. No customer id is one, since an id has a colon. */
     public static boolean isHex(String text) {
         return text.length() == HEX_LENGTH && text.chars().allMatch(HexFormat::isHexDigit);
+    }
+
+    /** Returns the digests whose high and low halves alternate in {@code halves}. */
+    public static List<Digest> joinHalves(List<Long> halves) {
+        List<Digest> digests = new ArrayList<>(halves.size() / 2);
+        for (int index = 0; index + 1 < halves.size(); index += 2) {
+            digests.add(new Digest(halves.get(index), halves.get(index + 1)));
+        }
+        return digests;
     }
 
     public boolean isCatalog() {

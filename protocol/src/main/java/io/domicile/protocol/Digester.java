@@ -50,6 +50,12 @@ public final class Digester {
         return ByteString.copyFrom(mac.doFinal(), 0, Limits.KEY_DIGEST_BYTES);
     }
 
+    /** Returns a digest of the encoded commands of several customers. */
+    public ByteString computeCommandDigest(byte[] commands) {
+        mac.update(KEY_SEPARATOR);
+        return ByteString.copyFrom(mac.doFinal(commands), 0, Limits.KEY_DIGEST_BYTES);
+    }
+
     /** Returns the digest of a customer who is named by id or, as in logs and reports, by digest. */
     public Digest resolveDigest(String idOrDigest) {
         return Digest.isHex(idOrDigest) ? Digest.parseHex(idOrDigest) : computeDigest(idOrDigest);

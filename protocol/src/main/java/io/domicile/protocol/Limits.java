@@ -9,6 +9,18 @@ public final class Limits {
     public static final int MAX_VALUE_BYTES = 4 << 20;
     public static final int MAX_OPERATIONS = 128;
 
+    /** The number of customers in one transaction. */
+    public static final int MAX_PARTS = 8;
+
+    /** Like {@link #MAX_TRANSACTION_BYTES}, for one part of a transaction across customers. */
+    public static final int MAX_PART_BYTES = 1 << 20;
+
+    /** After this time, a node asks the decider about a prepared part. A client doubles it for each retry that this causes. */
+    public static final int MIN_INTENT_TIMEOUT_MILLIS = 500;
+
+    public static final int MAX_INTENT_TIMEOUT_MILLIS = 4_000;
+    public static final int MAX_DECISIONS_PER_REQUEST = 256;
+
     /** Bounds the value of any record, such as a stored result. It leaves room in an extent for its metadata. */
     public static final int MAX_STORED_VALUE_BYTES = 15 << 20;
 

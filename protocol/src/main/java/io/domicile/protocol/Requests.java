@@ -6,6 +6,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Transaction;
+import io.domicile.protocol.wire.TransactionControl;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class Requests {
     /** Returns whether the request changes state and therefore needs a request id. */
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
-            case TRANSACTION -> hasMutation(request.getTransaction());
+            case TRANSACTION -> request.hasPart() || hasMutation(request.getTransaction());
             case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS, RELEASE_CUSTOMER, PREPARE_RESTORE -> true;
             default -> false;
         };
@@ -80,10 +81,20 @@ public final class Requests {
             // A request without a known command is then refused as invalid.
             case SCAN, PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, COMMAND_NOT_SET -> Permission.READ_DATA;
             case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
-            case CREATE_CUSTOMER, REHOME -> Permission.ACCESS_DATA;
+            case CREATE_CUSTOMER, REHOME, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             default -> Permission.OPERATE;
         };
+    }
+
+    /** A digest names no issuer, so {@code jurisdiction} is the sender's. */
+    public static Request createControl(Digest digest, String jurisdiction, TransactionControl.Builder control) {
+        return Request.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setIssuer(jurisdiction)
+                .setTransactionControl(control)
+                .build();
     }
 
     public static Failure createFailure(FailureCode code, String detail) {

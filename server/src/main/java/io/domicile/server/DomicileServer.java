@@ -364,6 +364,7 @@ public final class DomicileServer implements AutoCloseable {
         }
         gossip.start();
         timers.startRetirements(admin, monitor);
+        shards.forEach(shard -> timers.startWorkAgent(shard, client));
         timers.start(
                 catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory(), List.copyOf(shards)),

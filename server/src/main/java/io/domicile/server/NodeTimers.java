@@ -1,9 +1,12 @@
 package io.domicile.server;
 
+import io.domicile.client.DomicileClient;
+import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
+import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Clock;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.metrics.NodeMetrics;
@@ -17,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +77,21 @@ final class NodeTimers implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void startPolling(FoundingConfirmation confirmation) {
         executor.scheduleWithFixedDelay(confirmation::pollFiles, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
+    void startWorkAgent(ShardRunner shard, DomicileClient client) {
+        WorkAgent agent =
+                new WorkAgent(client.getJurisdiction(), request -> OperatorCalls.sendControl(client, request));
+        AtomicBoolean isPolling = new AtomicBoolean();
+        Runnable tick = () -> {
+            if (!isPolling.getAndSet(true)) {
+                shard.pollDueCustomers(agent.getFreeTaskCount())
+                        .thenAccept(agent::startWork)
+                        .whenComplete((_, _) -> isPolling.set(false));
+            }
+        };
+        executor.scheduleWithFixedDelay(tick, 0, WorkAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

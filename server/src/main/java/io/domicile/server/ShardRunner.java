@@ -8,6 +8,7 @@ import io.domicile.core.host.Host;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
@@ -208,6 +209,10 @@ final class ShardRunner implements ShardInput {
                     .putAllCounters(connections.getCounters())
                     .build();
         });
+    }
+
+    CompletableFuture<List<WorkAgent.DueCustomer>> pollDueCustomers(int maxCount) {
+        return callOnLoop(() -> shard.pollDueCustomers(maxCount));
     }
 
     /** Passes a durable topology to the shard, before any event that is posted later. */

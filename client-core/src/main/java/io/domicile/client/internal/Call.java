@@ -426,7 +426,7 @@ public abstract class Call {
     }
 
     /** Returns the fields of the {@link Request} that all attempts share. */
-    final Slice getEncodedRequest() {
+    public final Slice getEncodedRequest() {
         return encodedRequest;
     }
 

@@ -17,6 +17,8 @@ final class CallTable {
      */
     private static final int MAX_PARTITION_CALLS_PER_FREE_SLOT = 4;
 
+    private static final int TICKS_PER_STEP_CALL_SEARCH = 5;
+
     private final int[] partitionCallCounts;
     private final ClientSettings settings;
     private final RequestIds requestIds;
@@ -27,6 +29,8 @@ final class CallTable {
     private @Nullable Call newest;
     private int callCount;
     private long byteCount;
+    private boolean mayHaveStepCalls;
+    private int tickCount;
 
     CallTable(ClientSettings settings, RequestIds requestIds, int partitionCount, ClientNetwork network) {
         this.network = network;
@@ -62,6 +66,7 @@ final class CallTable {
         }
         call.timeoutMillis = Math.toIntExact(settings.requestTimeoutMillis());
         callCount++;
+        mayHaveStepCalls |= call instanceof StepCall;
         partitionCallCounts[call.partition]++;
         byteCount += size;
         call.older = newest;
@@ -120,10 +125,30 @@ final class CallTable {
     void expireCalls(long nowNanos) {
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.requestTimeoutMillis());
         while (oldest != null && nowNanos - oldest.startNanos >= timeoutNanos) {
-            Call probe = oldest.awaitedProbe;
-            Failure failure = probe != null && probe.lastFailure != null ? probe.lastFailure : oldest.lastFailure;
-            failCall(oldest, failure == null ? timeoutFailure : failure);
+            expireCall(oldest);
         }
+        if (mayHaveStepCalls && ++tickCount % TICKS_PER_STEP_CALL_SEARCH == 0) {
+            expireStepCalls(nowNanos - timeoutNanos);
+        }
+    }
+
+    /** A {@link StepCall} started before its admission, so it can expire before the calls that precede it in the list. */
+    private void expireStepCalls(long maxStartNanos) {
+        mayHaveStepCalls = false;
+        for (Call call = oldest; call != null; ) {
+            Call next = call.newer;
+            mayHaveStepCalls |= call instanceof StepCall;
+            if (maxStartNanos - call.startNanos >= 0) {
+                expireCall(call);
+            }
+            call = next;
+        }
+    }
+
+    private void expireCall(Call call) {
+        Call probe = call.awaitedProbe;
+        Failure failure = probe != null && probe.lastFailure != null ? probe.lastFailure : call.lastFailure;
+        failCall(call, failure == null ? timeoutFailure : failure);
     }
 
     void failAllCalls(Failure failure) {

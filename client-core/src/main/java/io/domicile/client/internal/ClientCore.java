@@ -266,7 +266,10 @@ public final class ClientCore {
         if (failure != null) {
             call.reject(failure);
         } else if (calls.admitCall(call)) {
-            call.startNanos = nowNanos;
+            call.startNanos = call instanceof StepCall ? call.startNanos : nowNanos;
+            if (call instanceof ResidenceCheck check) {
+                check.incarnationSource = () -> incarnation;
+            }
             if (call.accessesRecords() && call.partition != topology.getCatalogPartition()) {
                 call.clientRegion = regionIndex;
             }

@@ -37,6 +37,7 @@ public final class ResponseView {
     private boolean resident;
     private int home;
     private long clockReading;
+    private long partTime;
     private int incarnation;
     private int resultNumber;
     private long version;
@@ -55,6 +56,13 @@ public final class ResponseView {
         return view;
     }
 
+    /** Returns a response without a result. */
+    static ResponseView ofIncarnation(int incarnation) {
+        ResponseView view = new ResponseView(NO_BUFFERS);
+        view.incarnation = incarnation;
+        return view;
+    }
+
     /**
      * Decodes {@code response}, whose bytes must not change until the next {@code wrap} or {@link #clear}. No other
      * method finds it malformed afterwards.
@@ -66,6 +74,7 @@ public final class ResponseView {
         resident = false;
         home = 0;
         clockReading = 0;
+        partTime = 0;
         incarnation = 0;
         resultNumber = 0;
         version = 0;
@@ -112,6 +121,10 @@ public final class ResponseView {
 
     long getClockReading() {
         return clockReading;
+    }
+
+    long getPartTime() {
+        return partTime;
     }
 
     int getIncarnation() {
@@ -164,6 +177,7 @@ public final class ResponseView {
             case (Response.RESIDENT_FIELD_NUMBER << 3) | VARINT -> resident = reader.readBool();
             case (Response.HOME_FIELD_NUMBER << 3) | VARINT -> home = (int) reader.readVarint();
             case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
+            case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
             case (Response.INCARNATION_FIELD_NUMBER << 3) | VARINT -> incarnation = (int) reader.readVarint();
             default -> {
                 int fieldNumber = WireFormat.getTagFieldNumber(tag);

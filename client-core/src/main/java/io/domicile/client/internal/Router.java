@@ -146,6 +146,10 @@ final class Router {
             }
             return;
         }
+        if (call instanceof ResidenceCheck check) {
+            calls.completeCall(call, check.createConfirmation());
+            return;
+        }
         // A probe has no home until it is redirected, so it starts at the nearest replica.
         if (call.home != Call.NONE) {
             Group group = getGroup(call);

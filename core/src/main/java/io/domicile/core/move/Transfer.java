@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transfer {
     private static final long POLL_MILLIS = 100;
+    private static final long DRAIN_POLL_MILLIS = 10;
 
     /**
      * If a round of this many times {@link ShardSettings#chunkBytes} barely shrinks the delta, the writer is too fast for
@@ -155,6 +156,9 @@ final class Transfer {
             return MoveDriver.PROPOSED;
         }
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
+            if (!customer.tryDrainTransactions()) {
+                return DRAIN_POLL_MILLIS;
+            }
             freezeTimer.recordFreeze(nowMillis);
             return proposeFrozen(customer, move, true);
         }

@@ -1,15 +1,19 @@
 package io.domicile.core.partition;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Work;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index of the {@link Work} in a partition's applied headers, by owning group. Every replica keeps it, so a new leader
@@ -18,22 +22,48 @@ import java.util.TreeSet;
 public final class DueWork implements ApplySubscriber {
     private record Key(int home, long time, Digest digest) {}
 
+    /** No due time is set further ahead. */
+    private static final long MAX_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
+
     private static final Comparator<Key> ORDER =
             Comparator.comparingInt(Key::home).thenComparingLong(Key::time).thenComparing(Key::digest);
 
     private final NavigableSet<Key> dueTimes = new TreeSet<>(ORDER);
     private final NavigableSet<Key> prepareTimes = new TreeSet<>(ORDER);
 
+    /** By home: the last result of {@link #pollDueCustomers}. */
+    private final @Nullable Key[] polledKeys = new Key[Topology.REGION_COUNT];
+
     DueWork() {}
 
-    /** Lists at most {@code limit} customers of the group of {@code home} that are due by {@code time}, earliest first. */
-    public List<Digest> listDueCustomers(int home, long time, int limit) {
-        return dueTimes
-                .subSet(new Key(home, Long.MIN_VALUE, Digest.MIN), true, new Key(home, time, Digest.MAX), true)
-                .stream()
-                .limit(limit)
-                .map(Key::digest)
-                .toList();
+    /** Returns whether {@code dueTime} has passed at {@code time}, or is from before the clocks were set back. */
+    public static boolean isDue(long dueTime, long time) {
+        return dueTime != 0 && (dueTime <= time || dueTime - time > MAX_DELAY_MICROS);
+    }
+
+    /**
+     * Lists at most {@code limit} customers of the group of {@code home} that are due at {@code time}. It continues after a
+     * call that has reached its limit, so work that cannot finish does not displace the rest.
+     */
+    public List<Digest> pollDueCustomers(int home, long time, int limit) {
+        List<Digest> digests = new ArrayList<>();
+        while (digests.size() < limit && !dueTimes.isEmpty()) {
+            Key key = dueTimes.higher(Objects.requireNonNullElse(polledKeys[home], new Key(home, 0, Digest.MAX)));
+            if (key != null && key.home() == home && !isDue(key.time(), time)) {
+                key = dueTimes.higher(new Key(home, time + MAX_DELAY_MICROS, Digest.MAX));
+            }
+            if (key == null || key.home() != home) {
+                polledKeys[home] = null;
+                break;
+            }
+            polledKeys[home] = key;
+            digests.add(key.digest());
+        }
+        return digests;
+    }
+
+    boolean isEmpty() {
+        return dueTimes.isEmpty();
     }
 
     /** Returns the lowest prepare time of the intents in the group of {@code home}, or {@link Long#MAX_VALUE}. */

@@ -105,6 +105,7 @@ public final class IdleDetector {
     private boolean isIdle(Partition partition) {
         return !partition.hasHeldChanges()
                 && partition.getDetachedChanges().isEmpty()
+                && partition.getDueWork().isEmpty()
                 && partition.getGroups().stream().allMatch(group -> isIdle(partition, group))
                 && !holders.hasPendingChanges(partition);
     }

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
@@ -15,6 +16,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.Work;
 import io.domicile.storage.LogPriority;
 import org.jspecify.annotations.Nullable;
 
@@ -185,12 +187,52 @@ public final class OwnedCustomer {
 
     /**
      * A frozen customer has no uncommitted writes, so it needs no offset. It must keep the version of its copy abroad,
-     * because a recovery prefers the copy with the higher version.
+     * because a recovery prefers the copy with the higher version. A locked customer has none either, and must keep
+     * the version of its intent.
      */
     private long computeBaseVersion(long version) {
-        return nextSequenceOffset > 0 && getPlacement().getResidence() == Residence.RESIDENCE_RESIDENT
+        return nextSequenceOffset > 0
+                        && getPlacement().getResidence() == Residence.RESIDENCE_RESIDENT
+                        && !isLockedForReads()
                 ? Floors.addVersionOffset(version, SequenceOffsets.computeVersionOffset(nextSequenceOffset))
                 : version;
+    }
+
+    /** Returns whether a transaction across customers may have committed, and is not applied here. */
+    public boolean isLockedForReads() {
+        return hasIntent(header);
+    }
+
+    /** Returns whether a transaction across customers has a lock that is pending, or whose release is not applied. */
+    public boolean isLockedForWrites() {
+        return hasIntent(header) || hasIntent(getNextHeader());
+    }
+
+    /**
+     * Returns whether the customer has no intent and no open decision, so that its records may leave. Otherwise it refuses
+     * new transactions across customers for a time.
+     */
+    public boolean tryDrainTransactions() {
+        Work work = getNextHeader().getWork();
+        if (isLockedForWrites() || (work != null && work.getOpenDecisionCount() > 0)) {
+            partition.getDrains().startDrain(getDigest());
+            return false;
+        }
+        partition.getDrains().endDrain(getDigest());
+        return true;
+    }
+
+    public boolean isDrainingTransactions() {
+        return partition.getDrains().isDraining(getDigest());
+    }
+
+    public boolean hasProposals() {
+        return findLastProposal() != null;
+    }
+
+    private static boolean hasIntent(HeaderView view) {
+        Work work = view.getWork();
+        return work != null && work.hasIntent();
     }
 
     /** Returns whether a further version could equal one that the leader of a later term issues. */
@@ -280,6 +322,14 @@ public final class OwnedCustomer {
                 .setDigestLow(digestLow)
                 .setHeader(getNextHeader().toMessage())
                 .setSequenceOffset(getNextSequenceOffset());
+    }
+
+    /** Writes the fields of the next change that precede its mutations. {@code newHeader} derives from {@link #getNextHeader}. */
+    public void beginChange(ProtoWriter change, HeaderView newHeader) {
+        change.writeFixed64(Change.DIGEST_HIGH_FIELD_NUMBER, digestHigh);
+        change.writeFixed64(Change.DIGEST_LOW_FIELD_NUMBER, digestLow);
+        newHeader.writeTo(change, Change.HEADER_FIELD_NUMBER);
+        change.writeVarint(Change.SEQUENCE_OFFSET_FIELD_NUMBER, getNextSequenceOffset());
     }
 
     public void propose(Change.Builder change, Completion completion) {

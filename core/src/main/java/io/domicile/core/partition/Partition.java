@@ -35,6 +35,7 @@ public final class Partition {
     private final PartitionApplier applier;
     private final PartitionLogs logs;
     private final DueWork dueWork = new DueWork();
+    private final TransactionDrains drains;
     private final ClosedTimes closedTimes = new ClosedTimes(this);
     private final EntryFilter entryFilter;
     private final GapCopies gapCopies;
@@ -73,6 +74,7 @@ public final class Partition {
         this.waitList = waitList;
         this.listener = listener;
         freeSpace = new FreeSpace(health, replicas);
+        drains = new TransactionDrains(clock);
         entryFilter = new EntryFilter(counters, customers);
         applier = new PartitionApplier(
                 clock,
@@ -331,6 +333,10 @@ public final class Partition {
         logs.applyCommitted(group);
         logs.getProposals(group).abandonAll();
         waitList.wake(group);
+    }
+
+    TransactionDrains getDrains() {
+        return drains;
     }
 
     FreeSpace getFreeSpace() {

@@ -16,6 +16,8 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.transaction.ControlExecutor;
+import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.RequestView;
@@ -46,6 +48,7 @@ public final class CommandExecutor {
     private final NeighborLister neighbors;
     private final ReadExecutor reads;
     private final WriteExecutor writes;
+    private final ControlExecutor controls;
 
     public CommandExecutor(
             LocalShard localShard,
@@ -71,9 +74,18 @@ public final class CommandExecutor {
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
-        reads = new ReadExecutor(
-                localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
-        writes = new WriteExecutor(localShard, settings, counters, health, store, deduplicator, placements, responses);
+        reads = new ReadExecutor(localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
+        writes = new WriteExecutor(
+                localShard,
+                settings,
+                counters,
+                health,
+                store,
+                deduplicator,
+                placements,
+                new PartExecutor(settings, counters, incarnations),
+                responses);
+        controls = new ControlExecutor(settings, counters, store);
     }
 
     void prefetchBatch(List<RequestView> batch) {
@@ -109,6 +121,10 @@ public final class CommandExecutor {
             reads.tryScan(request);
         } else if (request.readsCustomerChanges()) {
             reads.tryCustomerChanges(request);
+        }
+        if (request.hasTransactionControl()) {
+            controls.tryReads(
+                    Requests.getDigest(request.toMessage()), request.toMessage().getTransactionControl());
         }
         TrialReads.readRecords(store, request);
         if (request.isWrite()) {
@@ -150,6 +166,11 @@ public final class CommandExecutor {
         boolean resident = Customers.isResident(customer.getPlacement());
         if (request.refersToMove()) {
             return tryMoveCommand(customer, request.toMessage(), responder);
+        } else if (request.hasTransactionControl()) {
+            return controls.execute(
+                    customer,
+                    request.toMessage().getTransactionControl(),
+                    responses.bindCall(responder, request.getCallId()));
         } else if (request.refersToDuplicate()) {
             return tryDuplicateCommand(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {
@@ -173,6 +194,8 @@ public final class CommandExecutor {
         } else if (resident && LossMarks.needsAcceptance(customer.getPlacement())) {
             acceptRollback(customer);
             return false;
+        } else if (resident && awaitsTransactions(customer, request)) {
+            return false;
         } else if (resident && followTraffic(customer, request)) {
             return false;
         } else if (!request.isWrite()) {
@@ -191,6 +214,18 @@ public final class CommandExecutor {
             counters.count(Counter.WRITE_EXECUTION_NANOS, clock.getNowNanos() - startNanos);
         }
         return true;
+    }
+
+    /** Returns whether {@code request} must wait for a transaction across customers. A part first looks for its stored result. */
+    private static boolean awaitsTransactions(OwnedCustomer customer, RequestView request) {
+        if (!request.isWrite()) {
+            return customer.isLockedForReads() && Requests.needsIntactRecords(request.toMessage());
+        } else if (!request.hasTransaction()
+                && (request.hasRestoreRecords() || Requests.isErase(request.toMessage()))) {
+            // The intent and the decisions of a customer without intact records cannot be completed.
+            return !customer.hasLostRecords() && !customer.tryDrainTransactions();
+        }
+        return customer.isLockedForWrites() && !request.hasPart();
     }
 
     private boolean tryMoveCommand(OwnedCustomer customer, Request request, Responder caller) {
@@ -319,6 +354,7 @@ public final class CommandExecutor {
                 || !request.needsResidence()
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())
                 || !customer.getLeader().isServing()
+                || customer.isLockedForWrites()
                 || customer.getLeader().isBlockedByStall()) {
             return false;
         }

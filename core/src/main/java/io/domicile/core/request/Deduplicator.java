@@ -20,6 +20,7 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestIdView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.KeyedResult;
@@ -166,11 +167,13 @@ final class Deduplicator {
         return refusal;
     }
 
-    /** Returns whether a response uses up the idempotency key. Any other failure leaves the key free. */
+    /** Returns whether a response uses up the idempotency key. Any other failure leaves it free, and so does a prepare. */
     static boolean isStoredUnderKey(RequestView request, @Nullable Failure failure) {
         return !request.getIdempotencyKey().isEmpty()
                 && !isEpochQuery(request)
-                && (failure == null || failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
+                && (failure == null
+                        ? !request.hasPart()
+                        : failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED);
     }
 
     /**
@@ -183,11 +186,9 @@ final class Deduplicator {
         long retentionMillis = Limits.REQUEST_ID_RETENTION_MILLIS;
         long counter = 0;
         if (isStoredUnderKey(request, failure)) {
-            retentionMillis = Math.max(retentionMillis, settings.idempotencyRetentionMillis());
-            // The watermark follows a monotonic clock, which may be up to 10% fast.
-            retentionMillis += retentionMillis / 10;
+            retentionMillis = computeKeyRetentionMillis();
             resultWriter.writeBytes(
-                    StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, request.getEncodedCommand()));
+                    StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, getKeyedCommand(request)));
             if (request.getCommandCase() == Request.CommandCase.REHOME) {
                 resultWriter.writeBytes(
                         StoredResult.HOME_JURISDICTION_FIELD_NUMBER,
@@ -205,9 +206,33 @@ final class Deduplicator {
         resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
         record.getValue().wrap(resultWriter.getSlice());
         // A delta selects records by version, and only a successful transaction has raised the header's.
-        long version = header.getVersion() + (failure == null && request.hasTransaction() ? 0 : 1);
+        long version =
+                header.getVersion() + (failure == null && request.hasTransaction() && !request.hasPart() ? 0 : 1);
         record.setMetadata(version, false, header.getWatermarkMillis() + retentionMillis);
         return record;
+    }
+
+    /** Adds the mutation that uses up the key of a prepared part to its {@code intent}, with a relative expiry time. */
+    void addKeyedResult(RequestView request, Slice encodedResponse, ProtoWriter intent) {
+        resultWriter.writeBytes(
+                StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, getKeyedCommand(request)));
+        resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
+        record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
+        record.getValue().wrap(resultWriter.getSlice());
+        record.setMetadata(0, false, computeKeyRetentionMillis());
+        record.writeTo(intent, Change.MUTATIONS_FIELD_NUMBER);
+        clear();
+    }
+
+    private long computeKeyRetentionMillis() {
+        long retentionMillis = Math.max(Limits.REQUEST_ID_RETENTION_MILLIS, settings.idempotencyRetentionMillis());
+        // The watermark follows a monotonic clock, which may be up to 10% fast.
+        return retentionMillis + retentionMillis / 10;
+    }
+
+    /** The key of a transaction across customers stands for all its parts. */
+    private static Slice getKeyedCommand(RequestView request) {
+        return request.hasPart() ? Slice.copyOf(request.getPart().getFingerprint()) : request.getEncodedCommand();
     }
 
     /** Zeroes or drops the contents of the last request. */
@@ -279,7 +304,7 @@ final class Deduplicator {
 
     /** An epoch query stands for the same command without an epoch. */
     private boolean hasSameCommand(StoredResult result, RequestView request) {
-        Slice command = request.getEncodedCommand();
+        Slice command = getKeyedCommand(request);
         if (isEpochQuery(request)) {
             Request query = request.toMessage();
             command = Slice.copyOf(

@@ -15,6 +15,7 @@ import io.domicile.core.peer.Session;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.transaction.ControlExecutor;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
@@ -432,6 +433,8 @@ public final class RequestHandler {
                             .setHintEpoch(header.getPlacement().getEpoch());
                 }
                 sendResponse(refusal);
+            } else if (header.getWork().hasIntent()) {
+                sendResponse(Failures.createUnavailable("the customer is locked by a transaction across customers, or its home has no confirmed leader"));
             } else {
                 sendResponse(Failures.createUnavailable("the customer's home has no confirmed leader"));
             }
@@ -439,7 +442,9 @@ public final class RequestHandler {
 
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
-            return Requests.needsIntactRecords(request.toMessage());
+            return request.hasTransactionControl()
+                    ? ControlExecutor.needsIntactRecords(request.toMessage().getTransactionControl(), header.getWork())
+                    : Requests.needsIntactRecords(request.toMessage());
         }
 
         @Override

@@ -51,6 +51,7 @@ final class TransactionEvaluator {
         resultBytes = 0;
         long initialReadByteCount = readByteCount;
         int initialLength = response.getLength();
+        int maxResultBytes = request.hasPart() ? Limits.MAX_PART_BYTES : Limits.MAX_TRANSACTION_BYTES;
         // The result of a write is usually small, and is stored.
         int resultOffset = request.isWrite()
                 ? response.beginMessage(Response.TRANSACTION_FIELD_NUMBER)
@@ -74,9 +75,9 @@ final class TransactionEvaluator {
             if (violation == null) {
                 violation = applyOperation(operation, current, response);
             }
-            if (violation != null || resultBytes > Limits.MAX_TRANSACTION_BYTES) {
+            if (violation != null || resultBytes > maxResultBytes) {
                 response.truncate(initialLength);
-                return createFailure(index, violation);
+                return createFailure(index, violation, maxResultBytes);
             }
         }
         if (request.isWrite()) {
@@ -214,9 +215,8 @@ final class TransactionEvaluator {
     }
 
     /** Without a {@code violation}, the result is too large. */
-    private static Failure createFailure(int operationIndex, @Nullable String violation) {
-        String detail =
-                violation != null ? violation : "the values read exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
+    private static Failure createFailure(int operationIndex, @Nullable String violation, int maxResultBytes) {
+        String detail = violation != null ? violation : "the values read exceed " + maxResultBytes + " bytes";
         return Failure.newBuilder()
                 .setCode(
                         violation != null

@@ -9,6 +9,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
@@ -23,6 +24,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
@@ -53,6 +55,9 @@ final class WriteExecutor {
             .build();
     private static final Response LOST_STATE =
             Failures.createUnavailable("the leader changed during the request").build();
+    private static final Response DRAINING = Failures.create(
+                    FailureCode.FAILURE_CODE_MOVING, "the customer is about to be moved or erased")
+            .build();
     private static final Failure VERSIONS_EXHAUSTED = Failures.create(
                     FailureCode.FAILURE_CODE_TOO_LARGE,
                     "the customer has used all versions of its range; copy its records to a new customer")
@@ -66,11 +71,13 @@ final class WriteExecutor {
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final RestoreCommand restores;
+    private final PartExecutor parts;
     private final ResponseWriter responses;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final HeaderView header = new HeaderView();
     private final ProtoWriter changeWriter = new ProtoWriter();
     private boolean isRequestShed;
+    private boolean awaitsLock;
 
     WriteExecutor(
             LocalShard localShard,
@@ -80,7 +87,9 @@ final class WriteExecutor {
             RecordStore store,
             Deduplicator deduplicator,
             PlacementCommands placements,
+            PartExecutor parts,
             ResponseWriter responses) {
+        this.parts = parts;
         this.localShard = localShard;
         this.settings = settings;
         this.counters = counters;
@@ -92,12 +101,13 @@ final class WriteExecutor {
         restores = new RestoreCommand(counters, store, placements);
     }
 
-    /** Returns false if the request must run again, because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */
+    /** Returns false if the request must run again, after a lock or because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */
     boolean executeWrite(OwnedCustomer customer, RequestView request, Responder responder) {
         ProtoWriter response = responses.beginResponse();
         try {
             Response.Builder refusal = checkAdmission(customer, request);
             isRequestShed = false;
+            awaitsLock = false;
             if (refusal != null) {
                 shedRequest(request, refusal.build(), response, responder);
             } else if (request.hasTransaction()
@@ -107,9 +117,10 @@ final class WriteExecutor {
             } else {
                 executeAdmittedWrite(customer, request, response, responder);
             }
-            boolean isServed = request.isDataOperation() && !isRequestShed && !customer.needsQuorum();
+            boolean isDone = !awaitsLock && !customer.needsQuorum();
+            boolean isServed = request.isDataOperation() && !isRequestShed && isDone;
             counters.count(Counter.OPERATIONS_SERVED, isServed ? 1 : 0);
-            return !customer.needsQuorum();
+            return isDone;
         } finally {
             responses.discardResponse();
             changeWriter.clear();
@@ -192,6 +203,8 @@ final class WriteExecutor {
         if (Floors.isVersionRangeExhausted(header.getVersion())
                 && (request.hasTransaction() || request.hasRestoreRecords())) {
             reportFailure(customer, request, VERSIONS_EXHAUSTED, response, responder);
+        } else if (request.hasPart()) {
+            executePart(customer, request, response, responder);
         } else if (request.hasTransaction()) {
             executeTransaction(customer, request, response, responder);
         } else {
@@ -243,6 +256,44 @@ final class WriteExecutor {
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
         }
+        proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
+    }
+
+    private void executePart(OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        TransactionPart part = request.getPart();
+        if (!part.hasFailure() && customer.isDrainingTransactions()) {
+            responses.markResidence(customer.getPlacement());
+            shedRequest(request, DRAINING, response, responder);
+            return;
+        }
+        awaitsLock = PartExecutor.mustWait(customer, part);
+        if (awaitsLock) {
+            return;
+        }
+        long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
+        Failure failure = parts.findFailure(customer, part);
+        failure =
+                failure != null ? failure : evaluator.evaluate(request, customer::readLatestRecord, version, response);
+        if (failure != null) {
+            reportFailure(customer, request, failure, response, responder);
+        } else if (!tryShedResult(request, response, responder)) {
+            parts.updateHeader(customer, part, version, header);
+            proposePart(customer, request, response, responder);
+        }
+    }
+
+    private void proposePart(OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
+        ProtoWriter mutations = parts.getMutationWriter();
+        for (int index = 0; index < evaluator.getMutationCount(); index++) {
+            evaluator.getMutation(index).writeTo(mutations, Change.MUTATIONS_FIELD_NUMBER);
+        }
+        if (!request.getIdempotencyKey().isEmpty()) {
+            deduplicator.addKeyedResult(request, response.getSlice(), mutations);
+        }
+        response.writeFixed64(Response.PART_TIME_FIELD_NUMBER, header.getCommitTime());
+        encodeHeaderAndResult(customer, request, null, response);
+        parts.finishChange(changeWriter, header, request.getPart());
+        mutations.clear();
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }
 
@@ -334,10 +385,7 @@ final class WriteExecutor {
     private void encodeHeaderAndResult(
             OwnedCustomer customer, RequestView request, @Nullable Failure failure, ProtoWriter response) {
         RecordView result = deduplicator.encodeResult(request, response.getSlice(), failure, header);
-        changeWriter.writeFixed64(Change.DIGEST_HIGH_FIELD_NUMBER, customer.getDigestHigh());
-        changeWriter.writeFixed64(Change.DIGEST_LOW_FIELD_NUMBER, customer.getDigestLow());
-        header.writeTo(changeWriter, Change.HEADER_FIELD_NUMBER);
-        changeWriter.writeVarint(Change.SEQUENCE_OFFSET_FIELD_NUMBER, customer.getNextSequenceOffset());
+        customer.beginChange(changeWriter, header);
         result.writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
     }
 

@@ -29,6 +29,11 @@ public final class HybridClock {
         return medianClock;
     }
 
+    /** Returns the reading of the median clock, in microseconds. */
+    public long getMedianTime() {
+        return TimeUnit.MILLISECONDS.toMicros(medianClock.getWallMillis());
+    }
+
     public long getHighestTime() {
         return highestTime;
     }

@@ -27,6 +27,10 @@ public final class RequestValidator {
     /** Returns why the request's command is malformed or too large, or null. */
     public static @Nullable Failure validate(RequestView request) {
         Failure failure = validateFields(request);
+        if (failure == null && request.hasPart()) {
+            failure = PartValidator.validatePart(request);
+            failure = failure != null ? failure : validatePartSize(request);
+        }
         int byteCount = request.getEncoded().getLength();
         return failure == null && byteCount > Limits.MAX_REQUEST_BYTES
                 ? reportTooLarge("request", byteCount, Limits.MAX_REQUEST_BYTES)
@@ -51,6 +55,8 @@ public final class RequestValidator {
         }
         return switch (request.getCommandCase()) {
             case TRANSACTION -> validateTransaction(request);
+            case TRANSACTION_CONTROL ->
+                PartValidator.validateControl(request.toMessage().getTransactionControl());
             case SCAN -> validateScan(request.getScan());
             case CREATE_CUSTOMER -> {
                 Failure failure =
@@ -95,6 +101,16 @@ public final class RequestValidator {
         return byteCount > Limits.MAX_TRANSACTION_BYTES
                 ? reportTooLarge("transaction", byteCount, Limits.MAX_TRANSACTION_BYTES)
                 : null;
+    }
+
+    /** Returns why the valid transaction of {@code request} is too large for one part, or null. */
+    public static @Nullable Failure validatePartSize(RequestView request) {
+        long byteCount = 0;
+        for (int index = 0; index < request.getOperationCount(); index++) {
+            OperationView operation = request.getOperation(index);
+            byteCount += operation.getKey().getLength() + operation.getValue().getLength();
+        }
+        return byteCount > Limits.MAX_PART_BYTES ? reportTooLarge("part", byteCount, Limits.MAX_PART_BYTES) : null;
     }
 
     /** Returns the failure of a transaction whose operation at {@code index} has {@code failure}. */

@@ -16,6 +16,7 @@ import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Request.CommandCase;
 import io.domicile.protocol.wire.Transaction;
+import io.domicile.protocol.wire.TransactionPart;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class RequestView {
     private static final int MAX_COMMAND_FIELDS = 1 << 14;
 
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
+    private static final int MAX_PART_FIELD_BYTES = 4_096;
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int ACCEPTS_NEIGHBORS_TAG = (ProbeQuery.ACCEPTS_NEIGHBORS_FIELD_NUMBER << 3) | VARINT;
 
@@ -55,6 +57,7 @@ public final class RequestView {
     private int operationCount;
     private int commandNumber;
     private boolean isWrite;
+    private @Nullable TransactionPart part;
     private long callId;
     private long digestHigh;
     private long digestLow;
@@ -117,6 +120,7 @@ public final class RequestView {
         operationCount = 0;
         commandNumber = 0;
         isWrite = false;
+        part = null;
         callId = 0;
         digestHigh = 0;
         digestLow = 0;
@@ -252,12 +256,27 @@ public final class RequestView {
 
     /** See {@link Requests#isWrite}. */
     public boolean isWrite() {
-        return isWrite;
+        return isWrite || part != null;
+    }
+
+    /** Returns whether an operation of the transaction changes a record. */
+    public boolean hasMutation() {
+        return isWrite && hasTransaction();
+    }
+
+    /** Returns whether the request is one part of a transaction across customers. */
+    public boolean hasPart() {
+        return part != null;
+    }
+
+    public TransactionPart getPart() {
+        return part != null ? part : TransactionPart.getDefaultInstance();
     }
 
     /** Returns whether the request is a write, or a command that takes effect without a request id. */
     public boolean canChangeState() {
-        return isWrite
+        return isWrite()
+                || commandNumber == Request.TRANSACTION_CONTROL_FIELD_NUMBER
                 || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER
                 || commandNumber == Request.ERASE_DUPLICATE_FIELD_NUMBER
                 || commandNumber == Request.RETIRE_DISK_FIELD_NUMBER
@@ -266,6 +285,10 @@ public final class RequestView {
 
     public boolean hasTransaction() {
         return commandNumber == Request.TRANSACTION_FIELD_NUMBER;
+    }
+
+    public boolean hasTransactionControl() {
+        return commandNumber == Request.TRANSACTION_CONTROL_FIELD_NUMBER;
     }
 
     public boolean hasScan() {
@@ -354,7 +377,8 @@ public final class RequestView {
                 case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
                 case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
-                case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart();
+case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());
                 default -> {
                     int fieldNumber = WireFormat.getTagFieldNumber(tag);
@@ -367,6 +391,14 @@ public final class RequestView {
                 }
             }
         }
+    }
+
+    private TransactionPart readPart() {
+        Slice fields = reader.readBytes(new Slice());
+        if (part != null || fields.getLength() > MAX_PART_FIELD_BYTES) {
+            throw new MalformedMessageException("field part is repeated or exceeds " + MAX_PART_FIELD_BYTES + " bytes");
+        }
+        return fields.parseMessage(TransactionPart.parser());
     }
 
     private void readString(String name, Slice target) {

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 
 /**
  * Checks that each customer's calls are linearizable, that every write took effect at most once, and that money is
- * conserved.
+ * conserved. Transactions across customers, as {@link PartCalls} records them, must be strictly serializable.
  *
  * <p>The history must contain every write and the creation of each customer, and repeat no idempotency key after its
  * retention time. An {@code if_version} must name a version that some call saw, or one that never exists. The time is
@@ -17,10 +17,11 @@ import java.util.TreeMap;
 public final class HistoryChecker {
     private HistoryChecker() {}
 
-    /** Returns the violations, ordered by customer. */
+    /** Returns the violations, those of single customers first. */
     public static List<Violation> findViolations(Collection<Call> history) {
+        AtomicityChecker atomicity = new AtomicityChecker(history);
         Map<String, List<Call>> callsByCustomer = new TreeMap<>();
-        for (Call call : history) {
+        for (Call call : atomicity.getOrdinaryCalls()) {
             callsByCustomer
                     .computeIfAbsent(call.customerId(), _ -> new ArrayList<>())
                     .add(call);
@@ -33,6 +34,10 @@ public final class HistoryChecker {
                 new LinearizationSearch(customerHistory).findViolation().ifPresent(violations::add);
             }
             violations.addAll(MoneyChecker.findViolations(customerHistory));
+        }
+        violations.addAll(atomicity.getViolations());
+        if (history.stream().anyMatch(call -> call.request().hasPart())) {
+            SerializationGraph.findCycle(atomicity.getOrdinaryCalls()).ifPresent(violations::add);
         }
         return violations;
     }

@@ -18,6 +18,10 @@ public record Violation(Kind kind, String customerId, long callId, String detail
         UNEXPLAINED_VERSION,
         /** Calls with one idempotency key, or two creations of one customer, succeeded independently. */
         APPLIED_TWICE,
+        /** One part of a transaction across customers was missing after another was visible. */
+        NOT_ATOMIC,
+        /** No order of the transactions of all customers agrees with their versions and with real time. */
+        NOT_SERIALIZABLE,
         /** A balance differs from the sum of its payments. */
         MONEY_NOT_CONSERVED
     }

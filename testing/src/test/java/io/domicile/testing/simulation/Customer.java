@@ -10,12 +10,18 @@ import java.util.random.RandomGenerator;
 /** A customer of the workload. Jurisdictions are indexes of {@link Scenario#JURISDICTIONS}. */
 record Customer(int index, String id, Digest digest, int issuer) {
     static List<Customer> drawCustomers(RandomGenerator random, int customerCount) {
+        return drawCustomers(random, customerCount, false);
+    }
+
+    static List<Customer> drawCustomers(RandomGenerator random, int customerCount, boolean haveSameIssuer) {
         byte[] clusterSecret = new byte[32];
         random.nextBytes(clusterSecret);
         Digester digester = new Digester(clusterSecret);
         List<Customer> customers = new ArrayList<>();
         for (int index = 0; index < customerCount; index++) {
-            int issuer = random.nextInt(Scenario.JURISDICTIONS.size());
+            int issuer = haveSameIssuer && index > 0
+                    ? customers.getFirst().issuer()
+                    : random.nextInt(Scenario.JURISDICTIONS.size());
             String id = Scenario.JURISDICTIONS.get(issuer) + ":"
                     + Markers.createIdMarker(index).repeat(2);
             customers.add(new Customer(index, id, digester.computeDigest(id), issuer));

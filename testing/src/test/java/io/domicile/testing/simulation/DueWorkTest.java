@@ -21,6 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DueWorkTest {
     private static final Work WORK = createWork(500);
 
+    /** An intent would block writes, and a decision would block a move. */
+    private static final Work FENCE =
+            WORK.toBuilder().clearIntent().clearOpenDecisionCount().build();
+
     @Test
     void listsDueCustomersInTheOrderOfTheirTimes() {
         FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
@@ -30,18 +34,19 @@ class DueWorkTest {
             commitWork(script, customer, createWork(300));
             commitWork(script, neighbor, createWork(200));
 
-            assertThat(index.listDueCustomers(0, 199, 10)).isEmpty();
-            assertThat(index.listDueCustomers(0, 300, 10)).containsExactly(neighbor, customer);
-            assertThat(index.listDueCustomers(0, 300, 1)).containsExactly(neighbor);
+            assertThat(index.pollDueCustomers(0, 199, 10)).isEmpty();
+            assertThat(index.pollDueCustomers(0, 300, 10)).containsExactly(neighbor, customer);
+            assertThat(index.pollDueCustomers(0, 300, 1)).containsExactly(neighbor);
+            assertThat(index.pollDueCustomers(0, 300, 10)).containsExactly(customer);
             assertThat(index.getOldestPrepareTime(0)).isEqualTo(100);
 
             commitWork(script, neighbor, createWork(400));
-            assertThat(index.listDueCustomers(0, 400, 10)).containsExactly(customer, neighbor);
+            assertThat(index.pollDueCustomers(0, 400, 10)).containsExactly(customer, neighbor);
             assertThat(index.getOldestPrepareTime(0)).isEqualTo(150);
 
             commitWork(script, customer, Work.newBuilder().setFenceBallot(1).build());
             commitWork(script, neighbor, null);
-            assertThat(index.listDueCustomers(0, Long.MAX_VALUE, 10)).isEmpty();
+            assertThat(index.pollDueCustomers(0, Long.MAX_VALUE, 10)).isEmpty();
             assertThat(index.getOldestPrepareTime(0)).isEqualTo(Long.MAX_VALUE);
         });
     }
@@ -49,16 +54,16 @@ class DueWorkTest {
     @Test
     void keepsWorkThroughWritesARehomeAndATakeover() {
         FaultScript.run(script -> {
-            commitWork(script, script.customer.digest(), WORK);
+            commitWork(script, script.customer.digest(), FENCE);
             script.write(EU, "key", "new");
-            assertIndexedWork(script, 0);
+            assertIndexedWork(script, FENCE, 0);
 
             script.call(EU, script.createRehome(1));
-            assertIndexedWork(script, 1);
+            assertIndexedWork(script, FENCE, 1);
 
             script.getNode(EU, 1).holdDown(true);
             script.write(EU, "key", "newer");
-            assertIndexedWork(script, 1);
+            assertIndexedWork(script, FENCE, 1);
         });
     }
 
@@ -70,7 +75,7 @@ class DueWorkTest {
             script.runForMillis(3_000);
             script.cluster.listNodes(EU).forEach(node -> node.crash(true));
             script.waitUntilSettled();
-            assertIndexedWork(script, 0);
+            assertIndexedWork(script, WORK, 0);
 
             SimulatedNode node = script.getNode(EU, 0);
             node.holdDown(true);
@@ -79,22 +84,23 @@ class DueWorkTest {
             script.waitUntilSettled();
             assertThat(script.getCounter(node, hasCheckpoints ? "customers_copied" : "entries_applied"))
                     .isPositive();
-            assertIndexedWork(script, 0);
+            assertIndexedWork(script, WORK, 0);
         });
     }
 
     @Test
     void keepsWorkInTheTombstoneAndSendsNoneAbroad() {
         FaultScript.run(script -> {
-            commitWork(script, script.customer.digest(), WORK);
+            commitWork(script, script.customer.digest(), FENCE);
             PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
 
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            assertIndexedWork(script, 0);
+            assertIndexedWork(script, FENCE, 0);
             assertThat(tracker.getLatestHeader(US).hasWork()).isFalse();
 
             script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
-            assertIndexedWork(script, tracker.getLatestHeader(EU).getPlacement().getHome());
+            assertIndexedWork(
+                    script, FENCE, tracker.getLatestHeader(EU).getPlacement().getHome());
         });
     }
 
@@ -112,19 +118,22 @@ class DueWorkTest {
         script.runForMillis(300);
     }
 
-    private static void assertIndexedWork(FaultScript script, int expectedHome) {
+    private static void assertIndexedWork(FaultScript script, Work work, int expectedHome) {
         script.runForMillis(300);
         Digest digest = script.customer.digest();
         for (SimulatedNode node : script.cluster.listNodes(EU).stream()
                 .filter(SimulatedNode::isRunning)
                 .toList()) {
-            assertThat(node.findShard(0).store.getHeader(digest).getWork()).isEqualTo(WORK);
+            assertThat(node.findShard(0).store.getHeader(digest).getWork()).isEqualTo(work);
             DueWork index = getPartition(script, node).getDueWork();
             for (int home = 0; home < Topology.REGION_COUNT; home++) {
-                assertThat(index.listDueCustomers(home, Long.MAX_VALUE, 10))
+                assertThat(index.pollDueCustomers(home, Long.MAX_VALUE, 10))
                         .isEqualTo(home == expectedHome ? List.of(digest) : List.of());
                 assertThat(index.getOldestPrepareTime(home))
-                        .isEqualTo(home == expectedHome ? WORK.getIntent().getPrepareTime() : Long.MAX_VALUE);
+                        .isEqualTo(
+                                home == expectedHome && work.hasIntent()
+                                        ? work.getIntent().getPrepareTime()
+                                        : Long.MAX_VALUE);
             }
         }
     }

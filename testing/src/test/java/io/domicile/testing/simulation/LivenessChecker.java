@@ -277,6 +277,10 @@ final class LivenessChecker {
             }
             for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
                 CustomerHeader header = tracker.getStoredHeader(jurisdiction);
+                if (header != null
+                        && (header.getWork().hasIntent() || header.getWork().getOpenDecisionCount() > 0)) {
+                    return customer + " has an unfinished transaction in " + Scenario.JURISDICTIONS.get(jurisdiction);
+                }
                 if (header != null && header.getHasUnfinishedMoves()) {
                     return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }

@@ -148,6 +148,9 @@ final class Monitor {
     }
 
     void observeLoggedChange(Machine machine, LoggedChange change) {
+        if (change.change().getHeader().hasWork() || change.change().hasCommittedPart()) {
+            checkOwnContents(machine, change);
+        }
         recoveredHistory.observeLoggedChange(machine, change);
         gaps.observeLoggedChange(machine.jurisdiction, change);
     }
@@ -191,6 +194,17 @@ final class Monitor {
                         .tracksAttempt(
                                 MoveId.parse(response.getMove().getMoveId()).attempt())) {
             checkMoveStatus(machine, trackersByDigest.get(Requests.getDigest(request)), response.getMove());
+        }
+    }
+
+    private void checkOwnContents(Machine machine, LoggedChange change) {
+        int customerMask =
+                Markers.findCustomers(change.change().toByteString().toString(StandardCharsets.ISO_8859_1), true);
+        for (Customer other : customers) {
+            require(
+                    (customerMask & other.getMask()) == 0 || other.digest().equals(change.digest()),
+                    Invariant.RESIDENCY,
+                    () -> machine + " stores contents of " + other + " with " + change.digest());
         }
     }
 

@@ -2,10 +2,13 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.testing.history.Call;
+import io.domicile.testing.history.PartCalls;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
@@ -50,6 +53,40 @@ final class Recorder {
             history.add(new Call(id, client.machine.name, customer.id(), invokeNanos, nowNanos, request, response));
             callback.accept(history.getLast());
         });
+    }
+
+    /** Notes the start of a transaction across {@code customers}, and returns the receiver of its outcome. */
+    Consumer<Outcome<TransactionResult>> beginParts(Machine machine, List<Customer> customers, List<Request> parts) {
+        int id = startedCount++;
+        long invokeNanos = environment.events.getNowNanos();
+        outstandingCount++;
+        environment.trace(
+                TraceLevel.REQUESTS,
+                () -> "call " + id + " for " + customers + " starts at " + machine + ": "
+                        + parts.stream().map(TraceText::describeMessage).toList());
+        return outcome -> {
+            outstandingCount--;
+            List<Request> requests = PartCalls.markRequests(id, parts);
+            for (int index = 0; index < parts.size(); index++) {
+                Customer customer = customers.get(index);
+                Response response = PartCalls.createResponse(index, outcome.results(), outcome.failure());
+                environment.trace(
+                        TraceLevel.REQUESTS,
+                        () -> "call " + id + " for " + customer + " ends: " + TraceText.describeMessage(response));
+                history.add(new Call(
+                        id,
+                        machine.name,
+                        customer.id(),
+                        invokeNanos,
+                        environment.events.getNowNanos(),
+                        requests.get(index),
+                        response));
+            }
+            String result = outcome.failure() != null
+                    ? outcome.failure().getCode().name().substring("FAILURE_CODE_".length())
+                    : outcome.results().size() < parts.size() ? "replayed" : "committed";
+            environment.addCount("transfer." + result.toLowerCase(Locale.ROOT), 1);
+        };
     }
 
     /** Records what a poll revealed about the erase that {@code start} began. */

@@ -166,6 +166,10 @@ final class SimulatedClient implements ClientNetwork {
         }));
     }
 
+    void submit(Call call) {
+        execute(() -> core.submit(call));
+    }
+
     @Override
     public void connect(ShardAddress address) {
         Connection connection = new Connection(address);

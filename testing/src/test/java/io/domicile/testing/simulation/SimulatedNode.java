@@ -47,6 +47,9 @@ final class SimulatedNode implements DiskListener {
     /** The agent does not reach the catalog. */
     boolean skipsCatalogRounds;
 
+    /** The work agent starts no work. */
+    boolean skipsWorkRounds;
+
     /** They apply from the next start on, and must have the format of {@link LogSettings#SIMULATION}. */
     LogSettings logSettings = LogSettings.SIMULATION;
 
@@ -71,6 +74,7 @@ final class SimulatedNode implements DiskListener {
     private final List<Device> devices = new ArrayList<>();
     private Topology configuredTopology;
     private SimulatedAgent agent;
+    private SimulatedWorkAgent workAgent;
     private Device device;
     private boolean untrusted;
     private boolean unverified;
@@ -157,6 +161,9 @@ final class SimulatedNode implements DiskListener {
         collectCounters();
         shards.forEach(SimulatedShard::stop);
         shards.clear();
+        if (workAgent != null) {
+            workAgent.stop();
+        }
         if (agent != null) {
             agent.stop();
             agent = null;
@@ -347,6 +354,7 @@ final class SimulatedNode implements DiskListener {
         if (cluster.scenario.membership().runsAgents()) {
             agent = new SimulatedAgent(cluster, this, random.split());
         }
+        workAgent = new SimulatedWorkAgent(cluster, this);
         startingShardCount = shards.size();
         if (unverified) {
             shards.forEach(each -> each.shard.markUnverified());

@@ -12,6 +12,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** One run: the workload under faults, then healing and the demand for progress, then the history check. */
@@ -38,7 +39,8 @@ final class Simulation {
     private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
     private static final double FEED_PROBABILITY = 0.25;
     private static final List<Integer> FEED_RETENTIONS_SECONDS = List.of(1, Limits.DEFAULT_FEED_RETENTION_SECONDS);
-    private static final double RESTORE_PROBABILITY = 0.15;
+    private static final double TRANSFER_PROBABILITY = 0.5;
+private static final double RESTORE_PROBABILITY = 0.15;
     private static final int FEED_TIMEOUT_MILLIS = 60_000;
     private static final int RESTORE_FAULT_MILLIS = 3_000;
     private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
@@ -81,14 +83,17 @@ final class Simulation {
                 : 0;
         Scenario scenario = Scenario.drawScenario(environment.createRandom("scenario"), feedRetentionSeconds);
         environment.trace(TraceLevel.EVENTS, scenario::toString);
+        boolean hasTransfers = scenario.load().customerCount() > 1
+                && Draws.drawChance(environment.createRandom("has transfers"), TRANSFER_PROBABILITY);
         List<Customer> customers = Customer.drawCustomers(
-                environment.createRandom("customers"), scenario.load().customerCount());
+                environment.createRandom("customers"), scenario.load().customerCount(), hasTransfers);
         customers.forEach(customer -> environment.trace(
                 TraceLevel.EVENTS,
                 () -> customer + " has digest " + customer.digest() + " and partition "
                         + scenario.topology().getPartition(customer.digest())));
         Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         Workload workload = new Workload(cluster, recorder, customers);
+        Optional<TransferWorkload> transfers = hasTransfers ? Optional.of(workload.addTransfers()) : Optional.empty();
         FaultInjector faults = new FaultInjector(cluster);
         List<MembershipOperator> operators = faults.startOperators();
         LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers, operators);
@@ -127,6 +132,7 @@ final class Simulation {
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: final calls");
         liveness.awaitService();
+        transfers.ifPresent(each -> each.checkFinalSum(liveness::awaitRecords));
         liveness.awaitMoveReports();
         liveness.awaitEqualReplicas();
         liveness.awaitSettledCluster();

@@ -19,11 +19,12 @@ final class WorkChanges {
     }
 
     /**
-     * Proposes a change at the idle leader in {@code eu-1}, and returns its commit time.
+     * Stops the work agents, proposes a change at the idle leader in {@code eu-1}, and returns its commit time.
      *
      * @param workFactory gets that time, and returns null to remove the customer's work
      */
     static long proposeWork(FaultScript script, Digest digest, LongFunction<Work> workFactory) {
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
         SimulatedShard shard = script.getNode(FaultScript.EU, 0).findShard(0);
         Partition partition = getPartition(script, shard.node);
         CustomerHeader stored = shard.store.getHeader(digest);

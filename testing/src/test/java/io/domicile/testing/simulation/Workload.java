@@ -38,6 +38,7 @@ final class Workload {
     private final EventQueue events;
     private final SplittableRandom random;
     private final List<RequestGenerator> generators = new ArrayList<>();
+    private TransferWorkload transfers;
     private int writeCount;
     private boolean stopped;
 
@@ -68,6 +69,9 @@ final class Workload {
 
     void startWorkers() {
         stopped = false;
+        if (transfers != null) {
+            transfers.startWorkers();
+        }
         for (int count = 0; count < load.recordWorkerCount(); count++) {
             runRecordWorker(listIssuers());
         }
@@ -78,6 +82,15 @@ final class Workload {
 
     void stop() {
         stopped = true;
+        if (transfers != null) {
+            transfers.stop();
+        }
+    }
+
+    /** Adds transactions across customers. The call precedes {@link #start}. */
+    TransferWorkload addTransfers() {
+        transfers = new TransferWorkload(cluster, recorder, this);
+        return transfers;
     }
 
     RequestGenerator getGenerator(Customer customer) {

@@ -1,0 +1,285 @@
+package io.domicile.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.client.internal.TransactionParts.Part;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.Conflict;
+import io.domicile.protocol.wire.Decide;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Prepare;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Resolve;
+import io.domicile.protocol.wire.TransactionControl;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.TransactionPart;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction across customers. Each attempt has a new id, and these steps:
+ *
+ * <ol>
+ *   <li>It confirms the decider's residence. A customer who does not exist yet could store no fence.
+ *   <li>It prepares all other parts in parallel.
+ *   <li>It sends the decider's part, whose commit is that of the transaction.
+ *   <li>It resolves the intents, and then lets the decider forget. The caller does not wait for that.
+ * </ol>
+ *
+ * <p>It aborts only before step 3, or after a definite failure of that. The steps run one after another, on any thread.
+ */
+final class CoordinatedTransaction<T> {
+    /** {@code partTime} is 0 after a failure, and after the replay of an idempotency key. */
+    private record Reply<T>(
+            T result, long partTime, @Nullable Failure failure) {}
+
+    private final TransactionCoordinator<T> coordinator;
+    private final TransactionParts transaction;
+    private final Consumer<Outcome<T>> listener;
+    private final int deciderIndex;
+    private final long startNanos;
+    private final long startTime;
+    private TransactionId id = TransactionId.getDefaultInstance();
+    private long minPrepareTime;
+    private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
+
+    CoordinatedTransaction(
+            TransactionCoordinator<T> coordinator, TransactionParts transaction, Consumer<Outcome<T>> listener) {
+        this.coordinator = coordinator;
+        this.transaction = transaction;
+        this.listener = listener;
+        deciderIndex = transaction.parts.size() - 1;
+        startNanos = coordinator.clock.getMonotonicNanos();
+        startTime = TimeUnit.MILLISECONDS.toMicros(coordinator.clock.getWallMillis());
+    }
+
+    void startAttempt() {
+        Part decider = transaction.parts.get(deciderIndex);
+        coordinator.dispatcher.accept(new ResidenceCheck(
+                decider.digest(), decider.issuer(), startNanos, (call, response) -> {
+                    if (response.hasFailure()) {
+                        handleFailure(deciderIndex, decodeReply(deciderIndex, call, response));
+                        return;
+                    }
+                    id = TransactionId.newBuilder()
+                            .setIncarnation(response.getIncarnation())
+                            .setStartTime(startTime)
+                            .setNonce(coordinator.createNonce())
+                            .build();
+                    prepareParts(decider.digest());
+                }));
+    }
+
+    private void prepareParts(Digest decider) {
+        Prepare prepare = Prepare.newBuilder()
+                .setDeciderDigestHigh(decider.high())
+                .setDeciderDigestLow(decider.low())
+                .setMinTime(minPrepareTime)
+                .setTimeoutMillis(intentTimeoutMillis)
+                .setTakesOnlyLock(deciderIndex == 1)
+                .build();
+        List<Reply<T>> replies = new ArrayList<>(Collections.nCopies(deciderIndex, null));
+        AtomicInteger remainingCount = new AtomicInteger(deciderIndex);
+        for (int index = 0; index < deciderIndex; index++) {
+            int partIndex = index;
+            sendPart(index, TransactionPart.newBuilder().setPrepare(prepare), reply -> {
+                replies.set(partIndex, reply);
+                if (remainingCount.decrementAndGet() == 0) {
+                    finishPreparation(replies);
+                }
+            });
+        }
+    }
+
+    private void finishPreparation(List<Reply<T>> replies) {
+        int failedIndex = findDecisiveReply(replies);
+        if (failedIndex < 0) {
+            decide(replies);
+            return;
+        }
+        abortParts(replies);
+        Reply<T> reply = replies.get(failedIndex);
+        if (reply.failure() == null) {
+            listener.accept(new Outcome<>(List.of(reply.result()), null));
+        } else {
+            handleFailure(failedIndex, reply);
+        }
+    }
+
+    /** Returns the index of the first part that is not prepared, or -1. A failure that a retry would repeat has priority. */
+    private int findDecisiveReply(List<Reply<T>> replies) {
+        int transientIndex = -1;
+        for (int index = 0; index < replies.size(); index++) {
+            Failure failure = replies.get(index).failure();
+            if (failure != null && isTransient(failure)) {
+                transientIndex = transientIndex < 0 ? index : transientIndex;
+            } else if (replies.get(index).partTime() == 0) {
+                // The first part may have stored a failure under the key.
+                return transientIndex == 0 && hasKey() ? 0 : index;
+            }
+        }
+        return transientIndex;
+    }
+
+    private void decide(List<Reply<T>> prepared) {
+        Decide.Builder decide = Decide.newBuilder().setBallot(Long.MAX_VALUE);
+        List<T> results = new ArrayList<>();
+        for (int index = 0; index < deciderIndex; index++) {
+            Digest digest = transaction.parts.get(index).digest();
+            long prepareTime = prepared.get(index).partTime();
+            decide.setBallot(Math.min(decide.getBallot(), prepareTime))
+                    .setMaxPrepareTime(Math.max(decide.getMaxPrepareTime(), prepareTime))
+                    .addParticipantDigests(digest.high())
+                    .addParticipantDigests(digest.low());
+            results.add(prepared.get(index).result());
+        }
+        sendPart(deciderIndex, TransactionPart.newBuilder().setDecide(decide), reply -> {
+            Failure failure = reply.failure();
+            if (failure == null) {
+                commitParts(reply.partTime());
+                results.add(reply.result());
+                listener.accept(new Outcome<>(results, null));
+            } else if (isUnknown(failure)) {
+                // Only the decider knows the outcome, so the nodes resolve the intents.
+                reportFailure(reply, failure);
+            } else {
+                abortParts(prepared);
+                handleFailure(deciderIndex, reply);
+            }
+        });
+    }
+
+    private void commitParts(long decisionTime) {
+        AtomicInteger unresolvedCount = new AtomicInteger(deciderIndex);
+        for (int index = 0; index < deciderIndex; index++) {
+            resolvePart(index, decisionTime, hasSucceeded -> {
+                if (hasSucceeded && unresolvedCount.decrementAndGet() == 0) {
+                    coordinator.forgetDecision(
+                            transaction.parts.get(deciderIndex).digest(), id);
+                }
+            });
+        }
+    }
+
+    private void abortParts(List<Reply<T>> replies) {
+        for (int index = 0; index < deciderIndex; index++) {
+            Failure failure = replies.get(index).failure();
+            if (replies.get(index).partTime() != 0 || (failure != null && isUnknown(failure))) {
+                resolvePart(index, 0, hasSucceeded -> {});
+            }
+        }
+    }
+
+    private void resolvePart(int index, long decisionTime, Consumer<Boolean> onResolved) {
+        Resolve.Builder resolve = Resolve.newBuilder().setId(id).setDecisionTime(decisionTime);
+        coordinator.sendCleanup(
+                transaction.parts.get(index).digest(),
+                TransactionControl.newBuilder().setResolve(resolve),
+                onResolved);
+    }
+
+    /** Continues after the attempt was aborted because of the part at {@code index}. */
+    private void handleFailure(int index, Reply<T> reply) {
+        Failure failure = Objects.requireNonNull(reply.failure());
+        if (failure.hasConflict()) {
+            retryAfterConflict(index, reply, failure);
+        } else if (isUnknown(failure) && !(index == 0 && hasKey())) {
+            // No intent can commit now. Only the first part could have stored a failed condition under the key.
+            Failure unavailable = Requests.createFailure(
+                    FailureCode.FAILURE_CODE_UNAVAILABLE,
+                    "no replica confirmed the part in time, so the transaction was aborted");
+            reportFailure(reply, TransactionParts.addPartIndex(unavailable, index));
+        } else if (index == 0 || !hasKey() || isTransient(failure)) {
+            reportFailure(reply, failure);
+        } else {
+            consultKey(failure);
+        }
+    }
+
+    /** An earlier call with this key may have committed, and be the cause of {@code failure}. */
+    private void consultKey(Failure failure) {
+        sendPart(
+                0,
+                TransactionPart.newBuilder().setFailure(failure),
+                reply -> listener.accept(new Outcome<>(List.of(reply.result()), reply.failure())));
+    }
+
+    private void retryAfterConflict(int index, Reply<T> reply, Failure failure) {
+        Conflict conflict = failure.getConflict();
+        Runnable retry = () -> {
+            // A later attempt could have its decide in flight at the deadline, and end with an unknown outcome.
+            if (coordinator.clock.getMonotonicNanos() - startNanos < coordinator.timeoutNanos * 9 / 10) {
+                startAttempt();
+            } else {
+                reportFailure(reply, failure);
+            }
+        };
+        if (conflict.hasHolder()) {
+            coordinator.sendControl(
+                    transaction.parts.get(index).digest(),
+                    TransactionControl.newBuilder().setAwaitRelease(conflict.getHolder()),
+                    startNanos,
+                    hasSucceeded -> retry.run());
+            return;
+        }
+        if (conflict.getMinPrepareTime() != 0) {
+            minPrepareTime = conflict.getMinPrepareTime();
+            intentTimeoutMillis = Math.min(2 * intentTimeoutMillis, Limits.MAX_INTENT_TIMEOUT_MILLIS);
+        }
+        retry.run();
+    }
+
+    private void reportFailure(Reply<T> reply, Failure failure) {
+        listener.accept(new Outcome<>(List.of(reply.result()), failure));
+    }
+
+    private void sendPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {
+        Part part = transaction.parts.get(index);
+        TransactionPart fields = step.setId(id)
+                .setPartCount(transaction.writingPartCount)
+                .setFingerprint(index == 0 ? transaction.fingerprint : ByteString.EMPTY)
+                .build();
+        ProtoWriter writer = new ProtoWriter(part.request().getLength() + 2 * fields.getSerializedSize());
+        writer.writeRawBytes(part.request());
+        writer.writeMessage(Request.PART_FIELD_NUMBER, fields);
+        StepCall call = new StepCall(
+                startNanos, (finished, response) -> onReply.accept(decodeReply(index, finished, response)));
+        call.setTransaction(
+                writer.getSlice(), part.digest(), part.issuer(), /* isQuorumRead= */ false, /* isWrite= */ true);
+        coordinator.dispatcher.accept(call);
+    }
+
+    private Reply<T> decodeReply(int index, Call call, ResponseView response) {
+        return new Reply<>(
+                coordinator.decoder.apply(call, response),
+                response.getPartTime(),
+                response.hasFailure() ? TransactionParts.addPartIndex(response.getFailure(), index) : null);
+    }
+
+    private boolean hasKey() {
+        return !transaction.fingerprint.isEmpty();
+    }
+
+    private static boolean isUnknown(Failure failure) {
+        return failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
+    }
+
+    /** Such a failure makes the caller repeat the transaction here, so it need not reveal the result of the key. */
+    private static boolean isTransient(Failure failure) {
+        return switch (failure.getCode()) {
+            case FAILURE_CODE_OUTCOME_UNKNOWN, FAILURE_CODE_UNAVAILABLE, FAILURE_CODE_OVERLOADED, FAILURE_CODE_MOVING ->
+                true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,93 @@
+package io.domicile.client.internal;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Digester;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RequestValidator;
+import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded parts of a transaction across customers. Immutable. */
+public final class TransactionParts {
+    /** {@code request} is an encoded {@link Request} with a transaction. */
+    record Part(Digest digest, ByteString issuer, Slice request) {}
+
+    final List<Part> parts = new ArrayList<>();
+    final int writingPartCount;
+    /** Empty without an idempotency key. */
+    final ByteString fingerprint;
+
+    final @Nullable Failure validationFailure;
+
+    /** Validates {@code requests}, whose bytes must not change. Only the first may have an idempotency key. */
+    public TransactionParts(List<Slice> requests, Digester digester) {
+        Failure failure = validatePartCount(requests.size());
+        RequestView view = new RequestView();
+        ProtoWriter commands = new ProtoWriter();
+        ByteString idempotencyKey = ByteString.EMPTY;
+        int writingCount = 0;
+        for (int index = 0; index < requests.size() && failure == null; index++) {
+            view.wrap(requests.get(index));
+            Digest digest = new Digest(view.getDigestHigh(), view.getDigestLow());
+            failure = validatePart(view, digest);
+            failure = failure == null ? null : addPartIndex(failure, index);
+            parts.add(new Part(digest, view.getIssuer().toByteString(), requests.get(index)));
+            writingCount += view.hasMutation() ? 1 : 0;
+            idempotencyKey = index == 0 ? view.getIdempotencyKey().toByteString() : idempotencyKey;
+            if (!idempotencyKey.isEmpty()) {
+                commands.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
+                commands.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
+                commands.writeBytes(Request.TRANSACTION_FIELD_NUMBER, view.getEncodedCommand());
+            }
+        }
+        validationFailure = failure;
+        writingPartCount = writingCount;
+        // The first customer stores it, so it must reveal nothing of the others' contents without the secret.
+        fingerprint = idempotencyKey.isEmpty()
+                ? ByteString.EMPTY
+                : digester.computeCommandDigest(commands.getSlice().toByteArray());
+    }
+
+    /** Returns why a transaction cannot have {@code partCount} parts, or null. */
+    public static @Nullable Failure validatePartCount(int partCount) {
+        if (partCount < 2) {
+            return Requests.reportInvalid("a transaction across customers needs at least 2 parts, not " + partCount);
+        }
+        return partCount <= Limits.MAX_PARTS
+                ? null
+                : addPartIndex(
+                        Requests.createFailure(
+                                FailureCode.FAILURE_CODE_TOO_LARGE,
+                                "the transaction has " + partCount + " parts; the limit is " + Limits.MAX_PARTS),
+                        Limits.MAX_PARTS);
+    }
+
+    /** Returns the failure of a transaction whose part at {@code index} has {@code failure}, unless that names a part. */
+    public static Failure addPartIndex(Failure failure, int index) {
+        return failure.hasPartIndex()
+                ? failure
+                : failure.toBuilder()
+                        .setDetail("part " + index + ": " + failure.getDetail())
+                        .setPartIndex(index)
+                        .build();
+    }
+
+    private @Nullable Failure validatePart(RequestView request, Digest digest) {
+        for (int index = 0; index < parts.size(); index++) {
+            if (parts.get(index).digest().equals(digest)) {
+                return Requests.reportInvalid("part " + index + " has the same customer; join their operations");
+            }
+        }
+        Failure failure = RequestValidator.validate(request);
+        return failure != null ? failure : RequestValidator.validatePartSize(request);
+    }
+}

@@ -1,0 +1,268 @@
+package io.domicile.core.transaction;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.MutationCursor;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CommittedPart;
+import io.domicile.protocol.wire.ControlResult;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Forget;
+import io.domicile.protocol.wire.Inquire;
+import io.domicile.protocol.wire.Intent;
+import io.domicile.protocol.wire.Resolve;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredDecision;
+import io.domicile.protocol.wire.TransactionControl;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.Work;
+import io.domicile.storage.RecordStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Executes the steps of a transaction across customers that carry no contents. Each is idempotent, and is answered only
+ * once the state that it saw is committed.
+ */
+public final class ControlExecutor {
+    private final Counters counters;
+    private final RecordStore store;
+    private final ChangeEncoder encoder;
+    private final Slice intentKey = Slice.copyOf(TransactionKeys.INTENT);
+    private final ScanView decisionScan = new ScanView();
+    private final HeaderView header = new HeaderView();
+    private final RecordView record = new RecordView();
+    private final MutationCursor intentCursor = new MutationCursor();
+    private final ProtoWriter mutationWriter = new ProtoWriter();
+    private final ProtoWriter changeWriter = new ProtoWriter();
+
+    public ControlExecutor(ShardSettings settings, Counters counters, RecordStore store) {
+        this.counters = counters;
+        this.store = store;
+        encoder = new ChangeEncoder(settings);
+        decisionScan.getPrefix().wrap(TransactionKeys.DECISION_PREFIX.toByteArray());
+    }
+
+    /** Returns whether {@code control} reads records of the customer with {@code work}, and must wait for their repair. */
+    public static boolean needsIntactRecords(TransactionControl control, Work work) {
+        return control.hasResolve()
+                ? control.getResolve().getDecisionTime() != 0
+                        && hasIntent(work, control.getResolve().getId())
+                : !control.hasAwaitRelease() && work.getOpenDecisionCount() > 0;
+    }
+
+    /** Makes the reads of {@link #execute} as a trial. */
+    public void tryReads(Digest digest, TransactionControl control) {
+        Consumer<Slice> reader = key -> store.readRecord(digest.high(), digest.low(), key, new RecordView());
+        switch (control.getStepCase()) {
+            case RESOLVE -> reader.accept(intentKey);
+            case INQUIRE ->
+                reader.accept(
+                        TransactionKeys.encodeDecisionKey(control.getInquire().getId()));
+            case FORGET ->
+                control.getForget().getIdsList().forEach(id -> reader.accept(TransactionKeys.encodeDecisionKey(id)));
+            case LIST_DECISIONS -> scanDecisions(digest, control.getListDecisions(), ControlResult.newBuilder());
+            default -> {}
+        }
+    }
+
+    /** Answers {@code control}, now or later, or returns false if it must run again. */
+    public boolean execute(OwnedCustomer customer, TransactionControl control, Consumer<Response.Builder> responder) {
+        if (control.hasAwaitRelease()) {
+            return awaitRelease(customer, control.getAwaitRelease(), responder);
+        } else if (control.hasListDecisions()) {
+            return listDecisions(customer, control.getListDecisions(), responder);
+        } else if (!customer.admitsErasure() || customer.getLeader().isBlockedByStall()) {
+            // An erasure waits for these steps, so they get the same log space on a full disk.
+            responder.accept(createUnavailable("too few replicas can write to their logs"));
+            return true;
+        }
+        header.copyFrom(customer.getNextHeader());
+        try {
+            return switch (control.getStepCase()) {
+                case RESOLVE -> resolveIntent(customer, control.getResolve(), responder);
+                case INQUIRE -> answerInquiry(customer, control.getInquire(), responder);
+                default -> forgetDecisions(customer, control.getForget(), responder);
+            };
+        } finally {
+            record.clear();
+            intentCursor.clear();
+            mutationWriter.clear();
+            changeWriter.clear();
+        }
+    }
+
+    private static boolean awaitRelease(
+            OwnedCustomer customer, TransactionId holder, Consumer<Response.Builder> responder) {
+        if (hasIntent(Works.getWork(customer.getNextHeader()), holder)) {
+            return false;
+        }
+        responder.accept(createResult(0));
+        return true;
+    }
+
+    private boolean listDecisions(OwnedCustomer customer, int limit, Consumer<Response.Builder> responder) {
+        ControlResult.Builder result = ControlResult.newBuilder();
+        if (Works.getWork(customer.getHeader()).getOpenDecisionCount() > 0
+                && !scanDecisions(customer.getDigest(), limit, result)) {
+            customer.requestNextStep();
+            return false;
+        }
+        responder.accept(Response.newBuilder().setControlResult(result));
+        return true;
+    }
+
+    /** Adds the applied decisions of the oldest transactions to {@code result}, or returns false if it must be repeated. */
+    private boolean scanDecisions(Digest digest, int limit, ControlResult.Builder result) {
+        RecordStore.ScanStatus status = store.scanPrefix(digest.high(), digest.low(), decisionScan, stored -> {
+            result.addDecisions(stored.getValue().parseMessage(StoredDecision.parser()).toBuilder()
+                    .setId(TransactionKeys.decodeDecisionKey(stored.getKey())));
+            return result.getDecisionsCount() < limit;
+        });
+        return status != RecordStore.ScanStatus.INTERRUPTED;
+    }
+
+    private boolean resolveIntent(OwnedCustomer customer, Resolve resolve, Consumer<Response.Builder> responder) {
+        Work work = Works.getWork(header);
+        if (!hasIntent(work, resolve.getId())) {
+            // The answer lets the decider forget, so it must not rest on a lease.
+            return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
+        }
+        boolean isCommitted = resolve.getDecisionTime() != 0;
+        // Only a recovery can have removed the record.
+        if (isCommitted
+                && Customers.isResident(customer.getPlacement())
+                && customer.readLatestRecord(intentKey, record)) {
+            Works.raiseCommitTime(header, resolve.getDecisionTime());
+            applyIntent(work.getIntent(), resolve.getDecisionTime());
+        } else { encoder.writeSystemRecord(mutationWriter, header, intentKey, null); }
+        counters.count(isCommitted ? Counter.INTENTS_COMMITTED : Counter.INTENTS_ABORTED);
+        return proposeChange(customer, work.toBuilder().clearIntent(), responder);
+    }
+
+    /** Applies and deletes the intent in {@link #record}, which has the version of the prepare's result. */
+    private void applyIntent(Intent intent, long decisionTime) {
+        long version = record.getVersion(); long nextVersion = header.getVersion() + 1;
+        for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
+                mutation != null;
+                mutation = intentCursor.readNextMutation()) {
+            long retentionMillis = mutation.getExpiresAtMillis();
+            mutation.setMetadata(
+                    version,
+                    mutation.isDeleted(),
+                    retentionMillis == 0 ? 0 : header.getWatermarkMillis() + retentionMillis);
+            mutation.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
+            if (!SystemKeys.isSystemKey(mutation.getKey())) {
+                header.setVersion(nextVersion); } }
+// If a recovery has raised the header's version, a delta would miss the mutations. None spans version 0.
+record.getKey().wrap(intentKey);
+record.getValue().clear();
+record.setMetadata(version == nextVersion ? version : 0, true, 0);
+record.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
+        CommittedPart part = CommittedPart.newBuilder()
+                .setTransactionId(intent.getTransactionId())
+                .setPartCount(intent.getPartCount())
+                .setDecisionTime(decisionTime)
+                .build();
+        encoder.finishCommittedPart(
+                mutationWriter,
+                header,
+                part,
+                List.of(intent.getDeciderDigestHigh(), intent.getDeciderDigestLow()),
+                header.getVersion() == nextVersion);
+    }
+
+    private boolean answerInquiry(OwnedCustomer customer, Inquire inquiry, Consumer<Response.Builder> responder) {
+        Work work = Works.getWork(header);
+        boolean isDecided = readDecision(customer, inquiry.getId());
+        counters.count(Counter.TRANSACTION_INQUIRIES);
+        if (isDecided) {
+            return answerAfterPending(
+                    customer,
+                    record.getValue().parseMessage(StoredDecision.parser()).getDecisionTime(),
+                    responder);
+        }
+        // The ballot of the transaction is at most the time of this prepare.
+        long fenceBallot = Math.max(work.getFenceBallot(), inquiry.getPrepareTime());
+        Works.raiseCommitTime(header, fenceBallot);
+        return proposeChange(customer, work.toBuilder().setFenceBallot(fenceBallot), responder);
+    }
+
+    private boolean forgetDecisions(OwnedCustomer customer, Forget forget, Consumer<Response.Builder> responder) {
+        Work previous = Works.getWork(header);
+        int openCount = previous.getOpenDecisionCount();
+        for (TransactionId id : new LinkedHashSet<>(forget.getIdsList())) {
+            if (readDecision(customer, id) && openCount > 0) {
+                encoder.writeSystemRecord(mutationWriter, header, TransactionKeys.encodeDecisionKey(id), null);
+                openCount--;
+            }
+        }
+        boolean endsCleanup = forget.getEndsCleanup() && header.getWork() != null;
+        if (openCount == previous.getOpenDecisionCount() && !endsCleanup) {
+            return answerAfterPending(customer, 0, responder);
+        }
+        Work.Builder work = previous.toBuilder().setOpenDecisionCount(openCount);
+        if (endsCleanup) {
+            work.clearCleanupTime().setOpenDecisionCount(hasLostDecisions(customer) ? 0 : openCount);
+        }
+        return proposeChange(customer, work, responder);
+    }
+
+    /** A recovery can remove the records of a customer, or lose some of its changes, and keep the count. */
+    private boolean hasLostDecisions(OwnedCustomer customer) {
+        ControlResult.Builder result = ControlResult.newBuilder();
+        return Works.getWork(header).getOpenDecisionCount() > 0
+                && !customer.hasProposals()
+                && scanDecisions(customer.getDigest(), 1, result)
+                && result.getDecisionsCount() == 0;
+    }
+
+    private boolean readDecision(OwnedCustomer customer, TransactionId id) {
+        return Works.getWork(header).getOpenDecisionCount() > 0
+                && customer.readLatestRecord(TransactionKeys.encodeDecisionKey(id), record);
+    }
+
+    private boolean proposeChange(OwnedCustomer customer, Work.Builder work, Consumer<Response.Builder> responder) {
+        Works.setWork(header, work, customer.getPartition().getHybridClock().getMedianTime());
+        customer.beginChange(changeWriter, header);
+        changeWriter.writeRawBytes(mutationWriter.getSlice());
+        customer.propose(changeWriter.getSlice(), createCompletion(0, responder));
+        return true;
+    }
+
+    private static boolean answerAfterPending(
+            OwnedCustomer customer, long decisionTime, Consumer<Response.Builder> responder) {
+        customer.awaitPending(createCompletion(decisionTime, responder));
+        return true;
+    }
+
+    private static Completion createCompletion(long decisionTime, Consumer<Response.Builder> responder) {
+        return committed -> responder.accept(
+                committed ? createResult(decisionTime) : createUnavailable("the leader changed during the request"));
+    }
+
+    private static boolean hasIntent(Work work, TransactionId id) {
+        return work.hasIntent() && work.getIntent().getTransactionId().equals(id);
+    }
+
+    private static Response.Builder createResult(long decisionTime) {
+        return Response.newBuilder().setControlResult(ControlResult.newBuilder().setDecisionTime(decisionTime));
+    }
+
+    private static Response.Builder createUnavailable(String detail) {
+        return Response.newBuilder().setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_UNAVAILABLE, detail));
+    }
+}

@@ -1,0 +1,144 @@
+package io.domicile.core.transaction;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CommittedPart;
+import io.domicile.protocol.wire.Conflict;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Intent;
+import io.domicile.protocol.wire.Prepare;
+import io.domicile.protocol.wire.StoredDecision;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.TransactionPart;
+import io.domicile.protocol.wire.Work;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What distinguishes a prepare or a decide from an ordinary write: its admission, its header and its mutations.
+ *
+ * <p>Conflicts use wait-die. A transaction that may hold a lock waits only for younger ones, so no cycle forms.
+ */
+public final class PartExecutor {
+    private final Counters counters;
+    private final Incarnations incarnations;
+    private final ChangeEncoder encoder;
+    private final ProtoWriter intentWriter = new ProtoWriter();
+    private final Slice intentKey = Slice.copyOf(TransactionKeys.INTENT);
+
+    public PartExecutor(ShardSettings settings, Counters counters, Incarnations incarnations) {
+        this.counters = counters;
+        this.incarnations = incarnations;
+        encoder = new ChangeEncoder(settings);
+    }
+
+    /** Returns whether {@code part} must wait for the customer's next change. */
+    public static boolean mustWait(OwnedCustomer customer, TransactionPart part) {
+        if (!customer.isLockedForWrites()) {
+            return false;
+        }
+        Work pending = Works.getWork(customer.getNextHeader());
+        return !pending.hasIntent()
+                || part.hasFailure()
+                || part.getPrepare().getTakesOnlyLock()
+                || isOlder(part.getId(), pending.getIntent().getTransactionId());
+    }
+
+    /** Returns why {@code part}, which need not wait, fails before its evaluation, or null. */
+    public @Nullable Failure findFailure(OwnedCustomer customer, TransactionPart part) {
+        HeaderView header = customer.getNextHeader();
+        if (part.hasFailure()) {
+            return part.getFailure().toBuilder().setFenced(true).build();
+        } else if (part.getId().getIncarnation() != incarnations.getCurrent()) {
+            return createConflict("a recovery has interrupted the transaction", Conflict.newBuilder());
+        } else if (customer.isLockedForWrites()) {
+            counters.count(Counter.TRANSACTION_CONFLICTS);
+            return createConflict(
+                    "an older transaction has locked the customer",
+                    Conflict.newBuilder()
+                            .setHolder(Works.getWork(header).getIntent().getTransactionId()));
+        } else if (part.hasDecide() && part.getDecide().getBallot() <= Works.computeFence(header)) {
+            counters.count(Counter.TRANSACTIONS_FENCED);
+            return createConflict(
+                    "the locks of the other parts may have timed out",
+                    Conflict.newBuilder().setMinPrepareTime(header.getCommitTime()));
+        }
+        return null;
+    }
+
+    /** Edits the {@code header} of the change of a part whose evaluation has succeeded with {@code version}. */
+    public void updateHeader(OwnedCustomer customer, TransactionPart part, long version, HeaderView header) {
+        Work.Builder work = Works.getWork(header).toBuilder();
+        long medianTime = customer.getPartition().getHybridClock().getMedianTime();
+        if (part.hasDecide()) {
+            counters.count(Counter.TRANSACTIONS_DECIDED);
+            Works.raiseCommitTime(header.setVersion(version), part.getDecide().getMaxPrepareTime());
+            work.setOpenDecisionCount(work.getOpenDecisionCount() + 1);
+        } else {
+            counters.count(Counter.INTENTS_PREPARED);
+            Prepare prepare = part.getPrepare();
+            Works.raiseCommitTime(header, prepare.getMinTime());
+            work.setIntent(Intent.newBuilder()
+                    .setTransactionId(part.getId())
+                    .setDeciderDigestHigh(prepare.getDeciderDigestHigh())
+                    .setDeciderDigestLow(prepare.getDeciderDigestLow())
+                    .setPrepareTime(header.getCommitTime())
+                    .setPartCount(part.getPartCount())
+                    .setDueTime(medianTime + TimeUnit.MILLISECONDS.toMicros(prepare.getTimeoutMillis())));
+        }
+        Works.setWork(header, work, medianTime);
+    }
+
+    /** Returns the buffer for the mutations that a part applies when it commits. */
+    public ProtoWriter getMutationWriter() {
+        return intentWriter;
+    }
+
+    /** Ends {@code change}, which has {@code header}, with the contents of {@link #getMutationWriter}. */
+    public void finishChange(ProtoWriter change, HeaderView header, TransactionPart part) {
+        if (part.hasPrepare()) {
+            encoder.writeSystemRecord(change, header, intentKey, intentWriter.getSlice());
+            return;
+        }
+        change.writeRawBytes(intentWriter.getSlice());
+        List<Long> participantDigests = part.getDecide().getParticipantDigestsList();
+        StoredDecision decision = StoredDecision.newBuilder()
+                .setDecisionTime(header.getCommitTime())
+                .addAllParticipantDigests(participantDigests)
+                .build();
+        encoder.writeSystemRecord(
+                change,
+                header,
+                TransactionKeys.encodeDecisionKey(part.getId()),
+                new Slice().wrap(decision.toByteArray()));
+        CommittedPart committed = CommittedPart.newBuilder()
+                .setTransactionId(part.getId())
+                .setPartCount(part.getPartCount())
+                .setDecisionTime(header.getCommitTime())
+                .build();
+        encoder.finishCommittedPart(change, header, committed, participantDigests, intentWriter.getLength() > 0);
+    }
+
+    private static boolean isOlder(TransactionId id, TransactionId otherId) {
+        return id.getStartTime() != otherId.getStartTime()
+                ? id.getStartTime() < otherId.getStartTime()
+                : id.getNonce() < otherId.getNonce();
+    }
+
+    private static Failure createConflict(String detail, Conflict.Builder conflict) {
+        return Failure.newBuilder()
+                .setCode(FailureCode.FAILURE_CODE_UNAVAILABLE)
+                .setDetail(detail)
+                .setFenced(true)
+                .setConflict(conflict)
+                .build();
+    }
+}

@@ -1,0 +1,54 @@
+package io.domicile.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.storage.RecordStore;
+import java.nio.ByteBuffer;
+
+/** The {@link SystemKeys} of transactions across customers. */
+public final class TransactionKeys {
+    /** The value has the encoded mutations of the prepared part. Their expiry times are relative. */
+    public static final ByteString INTENT = createPrefix('t');
+
+    static final ByteString DECISION_PREFIX = createPrefix('d');
+
+    /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps no link. */
+    static final ByteString LINK_PREFIX = createPrefix('g');
+
+    private static final int PREFIX_BYTES = 2;
+
+    private TransactionKeys() {}
+
+    static Slice encodeDecisionKey(TransactionId id) {
+        ByteBuffer key = ByteBuffer.allocate(PREFIX_BYTES + 2 * Long.BYTES + Short.BYTES);
+        DECISION_PREFIX.copyTo(key);
+        key.putLong(id.getStartTime()).putLong(id.getNonce()).putShort((short) id.getIncarnation());
+        return new Slice().wrap(key.array());
+    }
+
+    static TransactionId decodeDecisionKey(Slice key) {
+        ByteBuffer fields = skipPrefix(key);
+        return TransactionId.newBuilder()
+                .setStartTime(fields.getLong())
+                .setNonce(fields.getLong())
+                .setIncarnation(fields.getShort())
+                .build();
+    }
+
+    /** The decision times of one customer's transactions increase, because it takes part in one at a time. */
+    static Slice encodeLinkKey(long decisionTime) {
+        ByteBuffer key = ByteBuffer.allocate(PREFIX_BYTES + Long.BYTES);
+        LINK_PREFIX.copyTo(key);
+        return new Slice().wrap(key.putLong(decisionTime).array());
+    }
+
+    private static ByteBuffer skipPrefix(Slice key) {
+        return ByteBuffer.wrap(key.getArray(), key.getOffset() + PREFIX_BYTES, key.getLength() - PREFIX_BYTES);
+    }
+
+    private static ByteString createPrefix(char kind) {
+        return ByteString.copyFrom(new byte[] {RecordStore.SYSTEM_KEY_PREFIX, (byte) kind});
+    }
+}

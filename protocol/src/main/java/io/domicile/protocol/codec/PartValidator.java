@@ -1,0 +1,85 @@
+package io.domicile.protocol.codec;
+
+import static io.domicile.protocol.Requests.reportInvalid;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.Decide;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.Prepare;
+import io.domicile.protocol.wire.TransactionControl;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.TransactionPart;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the fields of a request that belong to a transaction across customers. */
+final class PartValidator {
+    /** The year 3000. A higher time could make a hybrid clock overflow. */
+    private static final long MAX_TIME = 32_503_680_000_000_000L;
+
+    private static final int MAX_FAILURE_BYTES = 2_048;
+
+    private PartValidator() {}
+
+    static @Nullable Failure validatePart(RequestView request) {
+        TransactionPart part = request.getPart();
+        int fingerprintBytes = request.getIdempotencyKey().isEmpty() ? 0 : Limits.KEY_DIGEST_BYTES;
+        boolean isValid = request.hasTransaction()
+                && !request.isForCatalog()
+                && isValid(part.getId())
+                && part.getFingerprint().size() == fingerprintBytes
+                && Integer.compareUnsigned(part.getPartCount(), Limits.MAX_PARTS) <= 0
+                && switch (part.getStepCase()) {
+                    case PREPARE -> isValid(part.getPrepare());
+                    case DECIDE -> fingerprintBytes == 0 && isValid(part.getDecide());
+                    case FAILURE -> fingerprintBytes != 0 && part.getFailure().getSerializedSize() <= MAX_FAILURE_BYTES;
+                    case STEP_NOT_SET -> false;
+                };
+        return isValid
+                ? null
+                : reportInvalid("field part has an invalid id, fingerprint or step " + part.getStepCase());
+    }
+
+    static @Nullable Failure validateControl(TransactionControl control) {
+        boolean isValid = switch (control.getStepCase()) {
+            case RESOLVE ->
+                isValid(control.getResolve().getId())
+                        && isTime(control.getResolve().getDecisionTime());
+            case INQUIRE ->
+                isValid(control.getInquire().getId())
+                        && isTime(control.getInquire().getPrepareTime());
+            case FORGET ->
+                control.getForget().getIdsCount() <= Limits.MAX_DECISIONS_PER_REQUEST
+                        && control.getForget().getIdsList().stream().allMatch(PartValidator::isValid);
+            case AWAIT_RELEASE -> true;
+            case LIST_DECISIONS ->
+                control.getListDecisions() > 0 && control.getListDecisions() <= Limits.MAX_DECISIONS_PER_REQUEST;
+            case STEP_NOT_SET -> false;
+        };
+        return isValid ? null : reportInvalid("transaction_control has an invalid step " + control.getStepCase());
+    }
+
+    private static boolean isValid(TransactionId id) {
+        return isTime(id.getStartTime()) && Integer.compareUnsigned(id.getIncarnation(), Limits.MAX_INCARNATION) <= 0;
+    }
+
+    private static boolean isValid(Prepare prepare) {
+        return isTime(prepare.getMinTime())
+                && prepare.getTimeoutMillis() >= Limits.MIN_INTENT_TIMEOUT_MILLIS
+                && prepare.getTimeoutMillis() <= Limits.MAX_INTENT_TIMEOUT_MILLIS
+                && !Digest.isCatalog(prepare.getDeciderDigestHigh(), prepare.getDeciderDigestLow());
+    }
+
+    private static boolean isValid(Decide decide) {
+        int halfCount = decide.getParticipantDigestsCount();
+        return isTime(decide.getBallot())
+                && isTime(decide.getMaxPrepareTime())
+                && halfCount % 2 == 0
+                && halfCount / 2 < Limits.MAX_PARTS
+                && !Digest.joinHalves(decide.getParticipantDigestsList()).contains(Digest.MAX);
+    }
+
+    private static boolean isTime(long time) {
+        return time >= 0 && time <= MAX_TIME;
+    }
+}

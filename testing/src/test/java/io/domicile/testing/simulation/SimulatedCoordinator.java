@@ -1,0 +1,80 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.client.internal.Call;
+import io.domicile.client.internal.ClientSettings;
+import io.domicile.client.internal.TransactionCoordinator;
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.client.internal.TransactionParts;
+import io.domicile.protocol.Digester;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.TransactionResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A process with a production transaction coordinator and a client of its own. It can stall before any step, or die. */
+final class SimulatedCoordinator {
+    private final SimulatedClient client;
+    private final Recorder recorder;
+    private final EventQueue events;
+    private final Digester digester = new Digester(new byte[32]);
+    private final TransactionCoordinator<TransactionResult> coordinator;
+    private final List<Consumer<Outcome<TransactionResult>>> openCalls = new ArrayList<>();
+
+    /** {@code stepScheduler} gets each step's request, which is empty for a check of residence, and the action that sends it. */
+    SimulatedCoordinator(
+            Cluster cluster,
+            Recorder recorder,
+            Machine machine,
+            SplittableRandom random,
+            BiConsumer<Request, Runnable> stepScheduler) {
+        this.recorder = recorder;
+        events = cluster.environment.events;
+        client = new SimulatedClient(cluster, machine, cluster.maps.getTopology(), random);
+        coordinator = new TransactionCoordinator<>(
+                Scenario.JURISDICTIONS.get(machine.jurisdiction),
+                ClientSettings.DEFAULT.requestTimeoutMillis(),
+                machine.clock,
+                random.nextLong(),
+                call -> events.scheduleNanos(
+                        1, () -> stepScheduler.accept(decodeRequest(call), () -> client.submit(call))),
+                (_, response) -> response.toMessage().getTransaction());
+    }
+
+    /** Ends the process. Its open calls have an unknown outcome. */
+    void kill() {
+        client.stop();
+        Failure failure = Requests.createFailure(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the client has died");
+        List.copyOf(openCalls).forEach(call -> finishCall(call, new Outcome<>(List.of(), failure)));
+    }
+
+    /** Runs and records a transaction. {@code parts} has the request of each of {@code customers}. */
+    void transactAcross(List<Customer> customers, List<Request> parts, Consumer<Outcome<TransactionResult>> callback) {
+        Consumer<Outcome<TransactionResult>> call =
+                recorder.beginParts(client.machine, customers, parts).andThen(callback);
+        openCalls.add(call);
+        coordinator.startTransaction(
+                new TransactionParts(
+                        parts.stream()
+                                .map(part -> new Slice().wrap(part.toByteArray()))
+                                .toList(),
+                        digester),
+                outcome -> events.scheduleNanos(1, () -> finishCall(call, outcome)));
+    }
+
+    private void finishCall(Consumer<Outcome<TransactionResult>> call, Outcome<TransactionResult> outcome) {
+        if (openCalls.remove(call)) {
+            call.accept(outcome);
+        }
+    }
+
+    private static Request decodeRequest(Call call) {
+        return call.getEncodedRequest().parseMessage(Request.parser());
+    }
+}

@@ -1,0 +1,86 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.core.transaction.WorkAgent;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ControlResult;
+import io.domicile.protocol.wire.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The host of the production work agents of one node's process. Their client starts with their first request. */
+final class SimulatedWorkAgent {
+    private final Cluster cluster;
+    private final SimulatedNode node;
+    private final List<WorkAgent> agents;
+    private SimulatedClient client;
+    private boolean stopped;
+
+    SimulatedWorkAgent(Cluster cluster, SimulatedNode node) {
+        this.cluster = cluster;
+        this.node = node;
+        agents = Stream.generate(
+                        () -> new WorkAgent(Scenario.JURISDICTIONS.get(node.machine.jurisdiction), this::sendRequest))
+                .limit(cluster.scenario.topology().shardCount())
+                .toList();
+        scheduleRound();
+    }
+
+    void stop() {
+        stopped = true;
+        if (client != null) {
+            client.stop();
+        }
+    }
+
+    private void scheduleRound() {
+        cluster.environment.events.scheduleMillis(WorkAgent.TICK_MILLIS, () -> node.machine.runTimer(this::runRound));
+    }
+
+    private void runRound() {
+        if (stopped) {
+            return;
+        }
+        scheduleRound();
+        for (int index = 0; index < agents.size() && !node.skipsWorkRounds; index++) {
+            SimulatedShard shard = node.findShard(index);
+            if (shard != null) {
+                agents.get(index)
+                        .startWork(
+                                shard.shard.pollDueCustomers(agents.get(index).getFreeTaskCount()));
+            }
+        }
+    }
+
+    /** The request starts in a later event, so that a failed check is not swallowed by the agent's futures. */
+    private CompletableFuture<ControlResult> sendRequest(Request request) {
+        CompletableFuture<ControlResult> future = new CompletableFuture<>();
+        cluster.environment.events.scheduleNanos(1, () -> {
+            if (!stopped) {
+                getClient().submit(request, null, response -> {
+                    if (response.hasFailure()) {
+                        future.completeExceptionally(new SimulatedCatalogStore.RequestException(
+                                response.getFailure().getDetail()));
+                    } else {
+                        future.complete(response.getControlResult());
+                    }
+                });
+            }
+        });
+        return future;
+    }
+
+    private SimulatedClient getClient() {
+        Topology topology = node.getDevice().topology;
+        if (client == null) {
+            Environment environment = cluster.environment;
+            client = new SimulatedClient(
+                    cluster,
+                    node.machine,
+                    topology,
+                    environment.createRandom("work agent " + node.machine + " " + environment.events.getNowNanos()));
+        }
+        client.updateTopology(topology);
+        return client;
+    }
+}
