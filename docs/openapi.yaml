@@ -223,6 +223,31 @@ paths:
         "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/transactions:
+    post:
+      operationId: transactAcross
+      summary: Apply the operations of 2 to 8 customers of this jurisdiction, or none
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/KeepHome"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Parts"}
+      responses:
+        "200": {$ref: "#/components/responses/PartResults"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/rehome:
     parameters:
       - $ref: "#/components/parameters/CustomerId"
@@ -647,6 +672,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/TransactionResult"}
+    PartResults:
+      description: The transaction is committed.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/PartResults"}
     Version:
       description: The write is durable in two regions.
       headers:
@@ -806,6 +836,37 @@ components:
           minItems: 1
           maxItems: 128
           items: {$ref: "#/components/schemas/Operation"}
+    Parts:
+      type: object
+      additionalProperties: false
+      required: [parts]
+      properties:
+        parts:
+          type: array
+          description: Each has another customer. The first stores the idempotency key, and the last is never locked.
+          minItems: 2
+          maxItems: 8
+          items: {$ref: "#/components/schemas/Part"}
+    Part:
+      type: object
+      additionalProperties: false
+      required: [customer, operations]
+      properties:
+        customer: {type: string}
+        operations:
+          type: array
+          minItems: 1
+          maxItems: 128
+          items: {$ref: "#/components/schemas/Operation"}
+    PartResults:
+      type: object
+      required: [parts, replayed]
+      properties:
+        parts:
+          type: array
+          description: One per part, or only the first if the result is replayed.
+          items: {$ref: "#/components/schemas/TransactionResult"}
+        replayed: {type: boolean, description: An earlier request with this Idempotency-Key has applied the transaction.}
     Operation:
       type: object
       additionalProperties: false
@@ -1006,6 +1067,7 @@ components:
             - outcome_unknown
         detail: {type: string}
         retryable: {type: boolean}
+        part: {type: integer, description: The index of the failed part of a transaction across customers.}
         operation_index: {type: integer}
         jurisdiction: {type: string, description: "With epoch, a hint of where the customer resides."}
         epoch: {type: integer, format: int64, description: "Without jurisdiction, the current epoch."}

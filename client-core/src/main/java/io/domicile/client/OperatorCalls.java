@@ -56,4 +56,9 @@ public final class OperatorCalls {
     public static CompletableFuture<ControlResult> sendControl(DomicileClient client, Request request) {
         return client.sendControl(request);
     }
+
+    /** Returns the failure of a transaction across customers whose part at {@code index} has {@code error}. */
+    public static DomicileException addPartIndex(DomicileException error, int index) {
+        return error.copyWithPartIndex(index);
+    }
 }

@@ -1,19 +1,19 @@
 package io.domicile.cli.data;
 
-import io.domicile.cli.connection.Router;
 import io.domicile.client.BlockingClient;
 import java.util.function.Function;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
-/** The options of every command that reads or writes a customer's records. A picocli mixin. */
-final class RecordRequestOptions extends CustomerOptions {
-    @Option(names = "--keep-home", description = "For batch jobs: do not count this request toward a re-home.")
-    private boolean keepHome;
+/** The options of a command that reads or writes one customer's records. A picocli mixin. */
+final class RecordRequestOptions {
+    @Parameters(index = "0", paramLabel = "CUSTOMER", description = "The customer id, such as eu:12345.")
+    String id;
 
-    /** Connects with role app, and sends one request that carries contents. */
+    @Mixin
+    private RecordConnection connection;
+
     <T> T sendRequest(Function<BlockingClient, T> request) {
-        try (Router router = connection.connectForContents(builder -> builder.setKeepHome(keepHome))) {
-            return router.route(id, request);
-        }
+        return connection.sendRequest(id, request);
     }
 }

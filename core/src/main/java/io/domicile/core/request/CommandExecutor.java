@@ -74,7 +74,8 @@ public final class CommandExecutor {
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
-        reads = new ReadExecutor(localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
+        reads = new ReadExecutor(
+                localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
         writes = new WriteExecutor(
                 localShard,
                 settings,

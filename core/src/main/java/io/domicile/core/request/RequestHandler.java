@@ -434,7 +434,9 @@ public final class RequestHandler {
                 }
                 sendResponse(refusal);
             } else if (header.getWork().hasIntent()) {
-                sendResponse(Failures.createUnavailable("the customer is locked by a transaction across customers, or its home has no confirmed leader"));
+                sendResponse(
+                        Failures.createUnavailable(
+                                "the customer is locked by a transaction across customers, or its home has no confirmed leader"));
             } else {
                 sendResponse(Failures.createUnavailable("the customer's home has no confirmed leader"));
             }

@@ -148,14 +148,17 @@ public final class ControlExecutor {
                 && customer.readLatestRecord(intentKey, record)) {
             Works.raiseCommitTime(header, resolve.getDecisionTime());
             applyIntent(work.getIntent(), resolve.getDecisionTime());
-        } else { encoder.writeSystemRecord(mutationWriter, header, intentKey, null); }
+        } else {
+            encoder.writeSystemRecord(mutationWriter, header, intentKey, null);
+        }
         counters.count(isCommitted ? Counter.INTENTS_COMMITTED : Counter.INTENTS_ABORTED);
         return proposeChange(customer, work.toBuilder().clearIntent(), responder);
     }
 
     /** Applies and deletes the intent in {@link #record}, which has the version of the prepare's result. */
     private void applyIntent(Intent intent, long decisionTime) {
-        long version = record.getVersion(); long nextVersion = header.getVersion() + 1;
+        long version = record.getVersion();
+        long nextVersion = header.getVersion() + 1;
         for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
                 mutation != null;
                 mutation = intentCursor.readNextMutation()) {
@@ -166,12 +169,14 @@ public final class ControlExecutor {
                     retentionMillis == 0 ? 0 : header.getWatermarkMillis() + retentionMillis);
             mutation.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
             if (!SystemKeys.isSystemKey(mutation.getKey())) {
-                header.setVersion(nextVersion); } }
-// If a recovery has raised the header's version, a delta would miss the mutations. None spans version 0.
-record.getKey().wrap(intentKey);
-record.getValue().clear();
-record.setMetadata(version == nextVersion ? version : 0, true, 0);
-record.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
+                header.setVersion(nextVersion);
+            }
+        }
+        // If a recovery has raised the header's version, a delta would miss the mutations. None spans version 0.
+        record.getKey().wrap(intentKey);
+        record.getValue().clear();
+        record.setMetadata(version == nextVersion ? version : 0, true, 0);
+        record.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
         CommittedPart part = CommittedPart.newBuilder()
                 .setTransactionId(intent.getTransactionId())
                 .setPartCount(intent.getPartCount())

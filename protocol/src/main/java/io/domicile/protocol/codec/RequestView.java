@@ -378,7 +378,7 @@ public final class RequestView {
                 case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
                 case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
                 case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart();
-case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());
                 default -> {
                     int fieldNumber = WireFormat.getTagFieldNumber(tag);

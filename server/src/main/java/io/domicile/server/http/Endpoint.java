@@ -25,6 +25,7 @@ enum Endpoint {
     DELETE_RECORD(DELETE, Paths.RECORD),
     SCAN(GET, Paths.CUSTOMER + "/records"),
     TRANSACT(POST, Paths.CUSTOMER + "/transactions"),
+    TRANSACT_ACROSS(POST, "/v1/transactions"),
     REHOME(POST, Paths.CUSTOMER + "/rehome"),
     START_MOVE(POST, Paths.CUSTOMER + "/moves"),
     GET_MOVE(GET, Paths.MOVE),
@@ -81,6 +82,7 @@ enum Endpoint {
         return this == CREATE_CUSTOMER
                 || this == PUT_RECORD
                 || this == TRANSACT
+                || this == TRANSACT_ACROSS
                 || this == REHOME
                 || this == START_MOVE
                 || this == OPEN_FEED
@@ -105,7 +107,7 @@ enum Endpoint {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
             // The gateway checks a transaction again, once it knows whether that writes.
             case GET_CUSTOMER, GET_RECORD, SCAN, TRANSACT -> Permission.READ_DATA;
-            case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, REHOME -> Permission.ACCESS_DATA;
+            case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS, REHOME -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, OPEN_FEED, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             case ERASE_CUSTOMER,
                     START_MOVE,
@@ -122,7 +124,7 @@ enum Endpoint {
     int getMaxBodyBytes() {
         return switch (this) {
             case PUT_RECORD -> Limits.MAX_VALUE_BYTES;
-            case TRANSACT, ADMINISTER -> MAX_TRANSACTION_BODY_BYTES;
+            case TRANSACT, TRANSACT_ACROSS, ADMINISTER -> MAX_TRANSACTION_BODY_BYTES;
             default -> MAX_SMALL_BODY_BYTES;
         };
     }
@@ -131,7 +133,7 @@ enum Endpoint {
         return switch (this) {
             case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency", "keep_home");
             case GET_RECORD, TRANSACT -> List.of("consistency", "keep_home");
-            case PUT_RECORD, DELETE_RECORD -> List.of("keep_home");
+            case PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
             case READ_CHANGES -> List.of("cursor");
             case READ_CUSTOMER_CHANGES -> List.of("after_version");

@@ -35,7 +35,7 @@ final class FairExecutor implements RequestExecutor {
     private static final long TIMEOUT_MARGIN_MILLIS = 200;
 
     private static final Set<Endpoint> READING_ENDPOINTS =
-            EnumSet.of(Endpoint.GET_RECORD, Endpoint.SCAN, Endpoint.TRANSACT);
+            EnumSet.of(Endpoint.GET_RECORD, Endpoint.SCAN, Endpoint.TRANSACT, Endpoint.TRANSACT_ACROSS);
 
     private final RequestExecutor delegate;
     private final TransferQueue transfers;

@@ -32,6 +32,7 @@ import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
 import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.json.CustomerPageJson;
+import io.domicile.server.json.PartsJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.RefusesNull;
 import io.domicile.server.json.ScanPageJson;
@@ -126,6 +127,7 @@ final class Gateway implements RequestExecutor {
                         .thenApply(result -> createEmptyResponse(NO_CONTENT));
             case SCAN -> scanRecords(head);
             case TRANSACT -> runTransaction(caller.role(), head, body);
+            case TRANSACT_ACROSS -> transactAcross(head, StrictJson.parse(body, PartsJson.class));
             case REHOME -> rehomeCustomer(head, body);
             case START_MOVE -> startMove(caller, head, parseHome(body));
             case GET_MOVE ->
@@ -180,6 +182,11 @@ final class Gateway implements RequestExecutor {
         }
         return client.transact(head.getCustomerId(), operations, head.getOptions())
                 .thenApply(result -> createJsonResponse(OK, TransactionResultJson.of(transaction, result)));
+    }
+
+    private CompletableFuture<FullHttpResponse> transactAcross(RequestHead head, PartsJson parts) {
+        return client.transactAcross(parts.convertToParts(), head.getOptions())
+                .thenApply(results -> createJsonResponse(OK, parts.convertResults(results)));
     }
 
     private CompletableFuture<FullHttpResponse> rehomeCustomer(RequestHead head, byte[] body) {

@@ -40,7 +40,7 @@ final class Simulation {
     private static final double FEED_PROBABILITY = 0.25;
     private static final List<Integer> FEED_RETENTIONS_SECONDS = List.of(1, Limits.DEFAULT_FEED_RETENTION_SECONDS);
     private static final double TRANSFER_PROBABILITY = 0.5;
-private static final double RESTORE_PROBABILITY = 0.15;
+    private static final double RESTORE_PROBABILITY = 0.15;
     private static final int FEED_TIMEOUT_MILLIS = 60_000;
     private static final int RESTORE_FAULT_MILLIS = 3_000;
     private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
