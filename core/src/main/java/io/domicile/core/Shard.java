@@ -14,6 +14,7 @@ import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.transaction.DueCustomerFinder;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -42,6 +43,7 @@ public final class Shard {
     private static final int TICKS_PER_DURABLE_END_RECORD = 100;
 
     private final ShardComponents components;
+    private final DueCustomerFinder dueCustomers;
     private final boolean startsUntrusted;
     private @Nullable DiskListener diskListener;
     private long tickCount;
@@ -55,6 +57,7 @@ public final class Shard {
     public Shard(ShardIdentity identity, ShardSettings settings, Host host, Consumer<ByteString> replayObserver) {
         startsUntrusted = identity.untrusted();
         components = new ShardComponents(identity, settings, host, new ShardCallbacks(this));
+        dueCustomers = new DueCustomerFinder(components.partitions, components.customers);
         components.replayLog(replayObserver);
     }
 
@@ -282,7 +285,7 @@ public final class Shard {
 
     /** Returns at most {@code maxCount} customers for the shard's {@link WorkAgent}. The host calls it at each of its ticks. */
     public List<WorkAgent.DueCustomer> pollDueCustomers(int maxCount) {
-        return components.dueCustomers.pollDueCustomers(maxCount);
+        return dueCustomers.pollDueCustomers(maxCount);
     }
 
     public boolean isBusy() {

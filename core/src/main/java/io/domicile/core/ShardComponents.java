@@ -60,7 +60,6 @@ import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.MedianClock;
-import io.domicile.core.transaction.DueCustomerFinder;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -114,7 +113,6 @@ final class ShardComponents {
     final PlacementFeed placementFeed;
     final FrameValidator validator;
     final PeerInbox peerInbox;
-    final DueCustomerFinder dueCustomers;
 
     private final ShardSettings settings;
     private final SteadyClock steadyClock;
@@ -239,7 +237,6 @@ final class ShardComponents {
         requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
-        dueCustomers = new DueCustomerFinder(partitions, customers);
     }
 
     void replayLog(Consumer<ByteString> observer) {

@@ -70,7 +70,7 @@ public final class WorkAgent {
 
     private void startTask(Task task, Supplier<CompletableFuture<ControlResult>> starter) {
         if (runningTasks.add(task)) {
-            var unused = starter.get().whenComplete((_, _) -> runningTasks.remove(task));
+            var _ = starter.get().whenComplete((_, _) -> runningTasks.remove(task));
         }
     }
 
