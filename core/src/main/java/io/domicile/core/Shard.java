@@ -89,6 +89,7 @@ public final class Shard {
         }
         boolean storeIncomplete = storeDamaged || (startsUntrusted && !components.storeCommits.coversLogStart());
         components.partitions.getGroups().forEach(group -> group.start(untrusted, storeIncomplete));
+        components.logRetention.retainReplayedEntries();
         // It follows the records by which the groups remember an incomplete store.
         components.storeCommits.persistCommit();
         components.heartbeats.updateLinks();
@@ -242,11 +243,6 @@ public final class Shard {
         components.heartbeats.setWarmingUp(warmingUp);
     }
 
-    /** Returns the heap that the shard would need in addition if a region went down now. */
-    public long getHeapReserveBytes() {
-        return components.logRetention.getReserveBytes();
-    }
-
     /** Notes that the host opens its ports now, before which no peer or witness could report an old disk. */
     public void notifyListening() {
         components.session.restartTimeout();
@@ -336,8 +332,8 @@ public final class Shard {
                 leader.reconfigure();
             }
         }
-        components.logRetention.compactLogs();
-        components.logRetention.updateReserve(components.clock.getNowMillis());
+        components.logRetention.tick(components.purger.hasSlowLogErasures());
+        components.backlogReader.tick();
         components.markerRetention.tick();
         components.tickProposer.proposeDueTicks();
         components.idleDetector.suspendIdlePartitions();

@@ -101,6 +101,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public boolean defersBacklogs() {
+        return shard.getComponents().logRetention.defersBacklogs();
+    }
+
+    @Override
     public int getLaggingGroupCount() {
         return shard.getComponents().logRetention.getLaggingGroupCount();
     }
@@ -116,8 +121,8 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
-    public void requestFullPurge() {
-        shard.getComponents().purger.requestFullPurge(() -> {});
+    public void requestFullPurge(Digest digest) {
+        shard.getComponents().purger.requestFullPurge(digest, digest, () -> {});
     }
 
     @Override

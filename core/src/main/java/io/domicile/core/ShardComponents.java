@@ -15,6 +15,7 @@ import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.LostHolders;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.BacklogReader;
 import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.CachePrefill;
 import io.domicile.core.partition.Checkpointer;
@@ -89,6 +90,7 @@ final class ShardComponents {
     final Partitions partitions;
     final TickProposer tickProposer;
     final LogRetention logRetention;
+    final BacklogReader backlogReader;
     final MarkerRetention markerRetention;
     final ReplicaLifecycle lifecycle;
     final Border border;
@@ -152,12 +154,12 @@ final class ShardComponents {
 
         tickProposer = new TickProposer(clock, health, partitions);
         markerRetention = new MarkerRetention(clock, store, partitions);
-        logRetention = new LogRetention(settings, counters, store, partitions);
+        logRetention = new LogRetention(localShard, settings, clock, counters, scheduler, log, store, partitions);
+        backlogReader = new BacklogReader(settings, clock, counters, loopScheduler, log);
         heartbeats = createHeartbeats(network, callbacks);
         checkpointer = createCheckpointer();
-        purger = new Purger(clock, counters, loopScheduler, log, store, checkpointer);
-        GroupFactory groupFactory = new GroupFactory(
-                localShard, settings, clock, counters, health, durability, partitions, callbacks, loopScheduler);
+        purger = new Purger(clock, counters, loopScheduler, log, store, checkpointer, backlogReader);
+        GroupFactory groupFactory = createGroupFactory(callbacks);
         lifecycle = new ReplicaLifecycle(
                 localShard,
                 clock,
@@ -265,6 +267,20 @@ final class ShardComponents {
                 callbacks);
     }
 
+    private GroupFactory createGroupFactory(ShardCallbacks callbacks) {
+        return new GroupFactory(
+                localShard,
+                settings,
+                clock,
+                counters,
+                health,
+                durability,
+                backlogReader,
+                partitions,
+                callbacks,
+                loopScheduler);
+    }
+
     private Checkpointer createCheckpointer() {
         return new Checkpointer(
                 settings,
@@ -278,6 +294,7 @@ final class ShardComponents {
                 store,
                 storeCommits,
                 partitions,
+                logRetention,
                 () -> {
                     peers.persistDisks();
                     incarnations.persist();

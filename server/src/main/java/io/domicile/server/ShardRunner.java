@@ -19,7 +19,6 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
-import io.domicile.server.memory.HeapSizer;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.server.metrics.ShardMeter;
@@ -38,7 +37,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +71,7 @@ final class ShardRunner implements ShardInput {
     private final long initialLogPosition;
     private final StartupGate startupGate;
     private final CustomerIdVerifier idVerifier;
-    private final AtomicLong heapReserveBytes = HeapSizer.createReserve();
+
     private final SpinPolicy spinPolicy;
     private final Runnable flushTask = this::flushBatch;
     private final Runnable nextCycleTask = this::requestFlush;
@@ -309,7 +307,7 @@ final class ShardRunner implements ShardInput {
         EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();
         hasTrustedReplica = shard.hasTrustedReplica();
-        heapReserveBytes.setRelease(shard.getHeapReserveBytes());
+
         startupGate.tick();
         if (firstLoadAction != null && shard.isBusy()) {
             firstLoadAction.run();

@@ -80,9 +80,29 @@ public interface WriteAheadLog extends AutoCloseable {
 
     /**
      * Does the same as {@link #truncate}, then overwrites and reads back all contents that any truncation has removed,
-     * before a restart too.
+     * before a restart too. It ends their retention at once.
      */
     void truncateAndErase(long position, Runnable onErased);
+
+    /**
+     * Keeps the records from {@code position} on readable by cursors after their truncation, but not after a restart. The
+     * first call precedes all truncations. A position below an earlier one has no effect.
+     *
+     * @param position a result of {@link #roll}, or 0 for the start of the replay
+     */
+    void retainFrom(long position);
+
+    /** Returns the lowest position that {@link #openCursor} accepts. */
+    long getRetainedPosition();
+
+    /** Returns the size of the truncated space that {@link #retainFrom} keeps from reuse, the other shards' records included. */
+    long getRetainedBytes();
+
+    /** Returns a cursor that starts at {@code position} or at an earlier roll. */
+    LogCursor openCursor(long position);
+
+    /** Overwrites the truncated contents of every generation of the owners from {@code first} to {@code last} inclusive. */
+    void eraseTruncatedContents(Digest first, Digest last, Runnable onErased);
 
     /**
      * Waits until every record appended so far is durable, then overwrites the contents whose generation is below their

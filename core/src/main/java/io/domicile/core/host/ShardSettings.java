@@ -5,13 +5,15 @@ package io.domicile.core.host;
  *
  * @param supportMillis how long a follower refuses other candidates after a heartbeat; equal on all nodes
  * @param checkpointBytes log size, or size of unsaved changes, that starts a checkpoint
- * @param retainedLogBytes applied entries kept in memory for followers that are behind
+ * @param retainedLogBytes entries of backlogs in memory: received ones that are not applied yet, or applied ones for
+ *     followers that are behind
  * @param chunkBytes size of one message of replication, catch-up or a move
  * @param maxPendingRequests waiting and uncommitted requests above which new ones are shed
  * @param maxTransfers moves that are copied at once to one jurisdiction; twice as many may wait
  * @param homeFollowMillis how long all requests must come from one other region before the home moves there
  * @param scrubIntervalMillis the longest pause between two slices of a scrubbing pass
  * @param busyRequestRate requests per second from which the shard paces the catch-up of other replicas
+ * @param maxBacklogBytes further applied entries that the write-ahead log keeps for followers that are behind
  */
 public record ShardSettings(
         long supportMillis,
@@ -23,9 +25,10 @@ public record ShardSettings(
         long idempotencyRetentionMillis,
         long homeFollowMillis,
         long scrubIntervalMillis,
-        int busyRequestRate) {
-    public static final ShardSettings DEFAULT =
-            new ShardSettings(400, 256 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000, 5_000);
+        int busyRequestRate,
+        long maxBacklogBytes) {
+    public static final ShardSettings DEFAULT = new ShardSettings(
+            400, 256 << 20, 64 << 20, 512 << 10, 20_000, 64, 24 * 3_600_000L, 30_000, 1_000, 5_000, 4L << 30);
 
     /** A start holds a log of up to twice the checkpoint size in memory, and unsaved changes may reach thrice that size. */
     private static final int MEMORY_BYTES_PER_CHECKPOINT_BYTE = 8;
@@ -33,7 +36,7 @@ public record ShardSettings(
     /** Holds several values of the largest size. */
     private static final long MIN_CHECKPOINT_BYTES = 16 << 20;
 
-    /** The retained log takes a quarter of a shard's heap above this size. */
+    /** A received backlog may take a quarter of a shard's heap above this size. */
     private static final long RESERVED_HEAP_BYTES = 768 << 20;
 
     private static final int HEAP_BYTES_PER_RETAINED_BYTE = 4;
@@ -107,10 +110,16 @@ public record ShardSettings(
                                 heapBytes / SMALL_HEAP_BYTES_PER_RETAINED_BYTE,
                                 MIN_CHECKPOINT_BYTES,
                                 DEFAULT.retainedLogBytes),
-                        (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE));
+                        (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_RETAINED_BYTE),
+                DEFAULT.maxBacklogBytes);
     }
 
+    /** Also limits the backlogs on disk to {@code newRetainedLogBytes}. */
     public ShardSettings withBufferBytes(long newCheckpointBytes, long newRetainedLogBytes) {
+        return withBufferBytes(newCheckpointBytes, newRetainedLogBytes, newRetainedLogBytes);
+    }
+
+    public ShardSettings withBufferBytes(long newCheckpointBytes, long newRetainedLogBytes, long newMaxBacklogBytes) {
         return new ShardSettings(
                 supportMillis,
                 newCheckpointBytes,
@@ -121,6 +130,7 @@ public record ShardSettings(
                 idempotencyRetentionMillis,
                 homeFollowMillis,
                 scrubIntervalMillis,
-                busyRequestRate);
+                busyRequestRate,
+                newMaxBacklogBytes);
     }
 }

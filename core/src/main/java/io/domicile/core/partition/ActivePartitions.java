@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Divides a shard's partitions into the active ones, which ticks and heartbeats visit, and the suspended ones. */
 final class ActivePartitions {
     /** What suspended groups contribute to sums over the shard. */
-    record Totals(int leaderCount, long appendedBytes, long retainedBytes) {
-        static final Totals ZERO = new Totals(0, 0, 0);
+    record Totals(int leaderCount, long diskBacklogBytes) {
+        static final Totals ZERO = new Totals(0, 0);
 
         Totals addMultiple(Totals other, int factor) {
             return new Totals(
-                    leaderCount + factor * other.leaderCount,
-                    appendedBytes + factor * other.appendedBytes,
-                    retainedBytes + factor * other.retainedBytes);
+                    leaderCount + factor * other.leaderCount, diskBacklogBytes + factor * other.diskBacklogBytes);
         }
     }
 
@@ -102,8 +100,7 @@ final class ActivePartitions {
             totals = totals.addMultiple(
                     new Totals(
                             group.getLeader() != null ? 1 : 0,
-                            group.getCompactor().countAppendedBytes(),
-                            group.getCompactor().countRetainedBytes()),
+                            group.getCompactor().getDiskBacklogBytes()),
                     1);
         }
         return totals;

@@ -9,6 +9,7 @@ import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -63,7 +64,7 @@ public final class Checkpointer {
     private static final double AWAITED_DEBT = 0.7;
 
     /** The log and the space that is kept for unsaved changes together take up to six times the checkpoint size. */
-    private static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
+    static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
 
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
 
@@ -81,12 +82,13 @@ public final class Checkpointer {
     private final RecordStore store;
     private final StoreCommits storeCommits;
     private final Partitions partitions;
+    private final LogRetention retention;
 
     /** Logs the shard's own state again, so that a truncation at a mark keeps it. */
     private final Runnable shardStateWriter;
 
     private final List<Runnable> checkpointWaiters = new ArrayList<>();
-    private final List<Runnable> truncationWaiters = new ArrayList<>();
+    private LogErasure nextErasure = new LogErasure();
 
     private int urgentWaiterCount;
     private boolean checkpointRunning;
@@ -124,6 +126,7 @@ public final class Checkpointer {
             RecordStore store,
             StoreCommits storeCommits,
             Partitions partitions,
+            LogRetention retention,
             Runnable shardStateWriter) {
         this.settings = settings;
         this.clock = clock;
@@ -137,6 +140,7 @@ public final class Checkpointer {
         this.storeCommits = storeCommits;
         this.shardStateWriter = shardStateWriter;
         this.partitions = partitions;
+        this.retention = retention;
         scheduler.enableDeferral(
                 loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
         replayDeadlineMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
@@ -156,9 +160,12 @@ public final class Checkpointer {
         });
     }
 
-    /** Runs {@code onErased} once a checkpoint has removed the log's present records, and overwritten their contents. */
-    void requestLogErasure(Runnable onErased) {
-        truncationWaiters.add(onErased);
+    /**
+     * Runs {@code onErased} once a checkpoint has removed the log's present records, and the contents of at least the owners from
+     * {@code first} to {@code last} inclusive are overwritten.
+     */
+    void requestLogErasure(Digest first, Digest last, Runnable onErased) {
+        nextErasure.addRequest(first, last, onErased);
     }
 
     /**
@@ -226,7 +233,7 @@ public final class Checkpointer {
     }
 
     private boolean hasWaiters() {
-        return !checkpointWaiters.isEmpty() || !truncationWaiters.isEmpty();
+        return !checkpointWaiters.isEmpty() || nextErasure.isRequested();
     }
 
     /** The copy of the unapplied entries must be small, or it would make the next mark due. */
@@ -269,21 +276,21 @@ public final class Checkpointer {
     private boolean isLargeCopyDue(long unappliedBytes) {
         boolean releasesSpace = log.getSizeBytes() - unappliedBytes >= computeCheckpointBytes();
         return clock.getNowMillis() >= replayDeadlineMillis
-                && (releasesSpace || !truncationWaiters.isEmpty())
+                && (releasesSpace || nextErasure.isRequested())
                 && log.reserveSpace(unappliedBytes);
     }
 
     private boolean isCheckpointDue(boolean truncates) {
         long threshold = computeCheckpointBytes();
         // While another shard's checkpoint lacks space, repeated marks would use up the reserve of the shared log.
-        boolean needsTruncation = !truncationWaiters.isEmpty()
+        boolean needsTruncation = nextErasure.isRequested()
                 || ((!log.hasSpaceFor(LogPriority.PERIODIC) || log.getSizeBytes() >= threshold)
                         && !log.isPinnedByOtherShard());
         boolean requested = !checkpointWaiters.isEmpty() || (truncates && needsTruncation);
         boolean hasOldMark = truncates && !marks.isEmpty() && log.getSizeBytes() >= threshold;
         return store.getDirtyBytes() >= threshold
                 || hasOldMark
-                || (requested && clock.getNowMillis() >= nextCheckpointMillis);
+                || (requested && (urgentWaiterCount > 0 || clock.getNowMillis() >= nextCheckpointMillis));
     }
 
     /** After a restart this is the whole log, until a leader has confirmed its entries. */
@@ -300,12 +307,7 @@ public final class Checkpointer {
         counters.count(Counter.CHECKPOINTS);
         List<Runnable> waiters = new ArrayList<>(checkpointWaiters);
         checkpointWaiters.clear();
-        boolean erasesLog = !truncationWaiters.isEmpty();
-        if (truncates) {
-            waiters.addAll(truncationWaiters);
-            truncationWaiters.clear();
-        }
-        checkpointAwaited = !waiters.isEmpty();
+        checkpointAwaited = !waiters.isEmpty() || (truncates && nextErasure.isRequested());
         coveredLogBytes = 0;
         coveredDirtyBytes = store.getDirtyBytes();
         Runnable onCompleted = () -> {
@@ -322,14 +324,13 @@ public final class Checkpointer {
             });
             return;
         }
+        LogErasure erasure = nextErasure;
+        nextErasure = new LogErasure();
         Mark mark = takeMarks(checkpointAwaited || !log.hasSpaceFor(LogPriority.PERIODIC));
         mark.storeCheckpoint.accept(() -> {
             storeCommits.recordTruncation(mark.logPosition);
-            if (erasesLog) {
-                log.truncateAndErase(mark.logPosition, onCompleted);
-            } else {
-                log.truncate(mark.logPosition, onCompleted);
-            }
+            counters.count(Counter.SELECTIVE_LOG_ERASURES, erasure.isSelective(log, mark.logPosition) ? 1 : 0);
+            erasure.truncateLog(log, mark.logPosition, onCompleted);
         });
     }
 
@@ -355,7 +356,7 @@ public final class Checkpointer {
     private void addMark() {
         long position = log.roll();
         hybridClock.persistTime();
-        partitions.getGroups().forEach(group -> group.getCompactor().beginCheckpoint());
+        retention.addMark(position);
         partitions.getAll().forEach(partition -> partition.getDetachedChanges().persistChanges());
         shardStateWriter.run();
         long logBytes = Math.max(0, log.getSizeBytes() - markedLogBytes);

@@ -30,6 +30,15 @@ final class EntryFilter {
         return entry.copyWithoutContents();
     }
 
+    /** Returns whether {@code entry} has lost its contents although no tombstone covers them. */
+    boolean lacksLiveContents(PartitionEntry entry) {
+        ChangeView change = entry.getChange();
+        return entry.hasChange()
+                && change.isScrubbed()
+                && change.getHeader().getGeneration()
+                        >= readStoredHeader(change).getGeneration();
+    }
+
     /** No header here records a chunk that was never committed, and a recovery can make its source forget the move. */
     boolean needsPurgeIfDiscarded(PartitionEntry entry) {
         return entry.hasContents()

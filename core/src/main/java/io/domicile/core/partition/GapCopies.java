@@ -18,17 +18,10 @@ final class GapCopies {
     private final List<RaftGroup> groups;
     private final HeldChanges heldChanges;
 
-    /** Until this time, the backlog that the replica has deferred is expected to fill its gaps. */
-    private long copyStartMillis;
-
     GapCopies(LocalClock clock, List<RaftGroup> groups, HeldChanges heldChanges) {
         this.clock = clock;
         this.groups = groups;
         this.heldChanges = heldChanges;
-    }
-
-    void postponeCopies() {
-        copyStartMillis = clock.getNowMillis() + CATCH_UP_COPY_DELAY_MILLIS;
     }
 
     /** Visits each customer whose gap has stayed open, with the sequence number that its copy needs. */
@@ -40,9 +33,7 @@ final class GapCopies {
                 && groups.stream().anyMatch(group -> group.getRemoteLeader() != null && !group.isCaughtUpFollower());
         long nowMillis = clock.getNowMillis();
         long beforeMillis = nowMillis - (isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS);
-        if (isCatchingUp && nowMillis < copyStartMillis) {
-            beforeMillis = Long.MIN_VALUE;
-        }
+
         // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
         heldChanges.forEachGap(beforeMillis, nowMillis - COPY_DELAY_MILLIS, visitor);
     }

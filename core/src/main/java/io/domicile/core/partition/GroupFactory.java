@@ -30,6 +30,7 @@ public final class GroupFactory {
     private final Counters counters;
     private final ShardHealth health;
     private final Durability durability;
+    private final BacklogReader backlogReader;
 
     private final Partitions partitions;
     private final PartitionListener listener;
@@ -44,6 +45,7 @@ public final class GroupFactory {
             Counters counters,
             ShardHealth health,
             Durability durability,
+            BacklogReader backlogReader,
             Partitions partitions,
             PartitionListener listener,
             LoopScheduler loopScheduler) {
@@ -53,6 +55,7 @@ public final class GroupFactory {
         this.counters = counters;
         this.health = health;
         this.durability = durability;
+        this.backlogReader = backlogReader;
 
         this.partitions = partitions;
         this.listener = listener;
@@ -94,7 +97,13 @@ public final class GroupFactory {
                 groupIdentity,
                 raftSettings,
                 clock,
-                new GroupStorage(groupIdentity, durability, entryWriter, partition.getHybridClock()),
+                new GroupStorage(
+                        groupIdentity,
+                        durability,
+                        entryWriter,
+                        partition.getHybridClock(),
+                        backlogReader,
+                        partition.getEntryFilter()),
                 new GroupTransport(replicas, home),
                 replicas,
                 /* stateMachine= */ groupHost,

@@ -135,12 +135,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
-    public int getBacklogRateFactor() {
-        int rateFactor = partitions.computeBacklogRateFactor(partition);
-        if (rateFactor == 0) {
-            partition.postponeGapCopies();
-        }
-        return rateFactor;
+    public boolean defersBacklog() {
+        return listener.defersBacklogs();
     }
 
     @Override
@@ -223,7 +219,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         PartitionEntry entry = new PartitionEntry();
         for (long each = Math.max(index, group.getBaseIndex() + 1); each <= group.getLastIndex(); each++) {
             if (partition.getEntryFilter().needsPurgeIfDiscarded(entry.wrap(group.readEntry(each, new Slice())))) {
-                listener.requestFullPurge();
+                listener.requestFullPurge(entry.getChange().getDigest());
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.raft.BacklogBuffer;
 import io.domicile.core.raft.GroupIdentity;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.LogReplayer;
@@ -25,10 +26,19 @@ public final class GroupStorage implements LogStorage {
     private final Durability durability;
     private final EntryRecordWriter entryWriter;
     private final HybridClock hybridClock;
+    private final BacklogReader backlogReader;
+    private final EntryFilter entryFilter;
     private int syncDelayMillis;
 
     GroupStorage(
-            GroupIdentity identity, Durability durability, EntryRecordWriter entryWriter, HybridClock hybridClock) {
+            GroupIdentity identity,
+            Durability durability,
+            EntryRecordWriter entryWriter,
+            HybridClock hybridClock,
+            BacklogReader backlogReader,
+            EntryFilter entryFilter) {
+        this.backlogReader = backlogReader;
+        this.entryFilter = entryFilter;
         this.hybridClock = hybridClock;
         this.entryWriter = entryWriter;
         this.identity = identity;
@@ -74,6 +84,16 @@ public final class GroupStorage implements LogStorage {
         hybridClock.observeTime(appended.getCommitTime());
         entryWriter.appendEntry(identity, index, appended);
         durability.allowDelay(syncDelayMillis);
+    }
+
+    @Override
+    public long getRetainedPosition() {
+        return backlogReader.getRetainedPosition();
+    }
+
+    @Override
+    public void fillBuffer(BacklogBuffer buffer) {
+        backlogReader.addTarget(new BacklogScan.Target(identity, entryFilter, buffer));
     }
 
     @Override

@@ -1,47 +1,98 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.raft.LogCompactor;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
-import java.util.Comparator;
+import io.domicile.storage.WriteAheadLog;
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.schedule.Scheduler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Divides a shard's memory for applied entries among its groups. A replica that returns within that memory receives
- * only the entries that it missed. Otherwise it merges, which copies every changed customer whole.
+ * Bounds the applied entries that a shard keeps for replicas that lack them. Each group has a share of the memory for its
+ * newest ones, and the write-ahead log retains the others. A replica whose backlog was dropped merges, which copies every
+ * changed customer.
  *
- * <p>A backlog is useful only if it is complete. So a group either keeps all entries that some replica lacks, or only
- * its share of the recent ones.
+ * <p>Any one group keeps the log from being reused, so all drop their backlogs together.
  */
 public final class LogRetention {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRetention.class);
+
     /** A leader's window. With less room, a follower drops most of each window, and may never catch up. */
     private static final int MIN_BACKLOG_CHUNKS = 8;
 
-    /** A follower's backlog is needed only after an election. */
-    private static final Comparator<RaftGroup> EVICTION_ORDER = Comparator.<RaftGroup, Boolean>comparing(
-                    group -> group.getLeader() != null)
-            .thenComparingLong(group -> -group.getCompactor().countRetainedBytes());
+    /** A merge spends as much time on a customer as a backlog does on entries of this size. */
+    private static final int MERGE_COST_BYTES_PER_CUSTOMER = 1 << 10;
 
+    /** The log also has padding, and the records of other shards. */
+    private static final long MAX_RETAINED_DISK_BYTES = 32L << 30;
+
+    private static final long MAX_RETENTION_MILLIS = 3_600_000;
+
+    private final LocalShard localShard;
     private final ShardSettings settings;
+    private final LocalClock clock;
     private final Counters counters;
+    private final Scheduler scheduler;
+    private final WriteAheadLog log;
     private final RecordStore store;
     private final Partitions partitions;
-    private final BacklogForecast forecast = new BacklogForecast();
     private int laggingGroupCount;
-    private long reserveBytes;
+    private boolean defersBacklogs;
+    private long lastMarkPosition;
 
-    public LogRetention(ShardSettings settings, Counters counters, RecordStore store, Partitions partitions) {
+    /** The last time at which the log retained no truncated record, or released some. */
+    private long lastReleaseMillis;
+
+    public LogRetention(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            Scheduler scheduler,
+            WriteAheadLog log,
+            RecordStore store,
+            Partitions partitions) {
+        this.localShard = localShard;
         this.settings = settings;
+        this.clock = clock;
         this.counters = counters;
+        this.scheduler = scheduler;
+        this.log = log;
         this.store = store;
         this.partitions = partitions;
+        log.retainFrom(0);
+        lastMarkPosition = log.getRetainedPosition();
     }
 
-    /** Returns whether the entries that this shard has received, but not applied yet, leave room for more. */
+    /** Follows the start of the replayed groups. */
+    public void retainReplayedEntries() {
+        if (!log.isDamaged()) {
+            partitions.getGroups().forEach(group -> group.getCompactor().markReplayStart(lastMarkPosition));
+        }
+    }
+
+    /**
+     * Returns whether the entries that this shard has received, but not applied yet, leave room for more. A truncation waits
+     * until they are few, and a restart replays the whole log, so a long log leaves little room.
+     */
     public boolean hasBacklogCapacity() {
+        boolean isLogLong = log.getSizeBytes() > 2 * settings.checkpointBytes() + settings.retainedLogBytes();
         return partitions.countBacklogBytes()
-                < Math.max(settings.retainedLogBytes(), (long) MIN_BACKLOG_CHUNKS * settings.chunkBytes());
+                < Math.max(isLogLong ? 0 : settings.retainedLogBytes(), getMinBacklogBytes());
+    }
+
+    /** Returns whether this shard has so much to apply that leaders should send only the backlogs that a quorum needs. */
+    public boolean defersBacklogs() {
+        return defersBacklogs;
     }
 
     /** Returns the number of groups that retain more than one chunk of entries. */
@@ -49,67 +100,103 @@ public final class LogRetention {
         return laggingGroupCount;
     }
 
-    /** Returns the memory that the backlog of a typical outage would take beyond what is retained now. */
-    public long getReserveBytes() {
-        return reserveBytes;
-    }
-
-    /** Updates {@link #getReserveBytes}. */
-    public void updateReserve(long nowMillis) {
-        ActivePartitions.Totals suspended = partitions.getActivity().getSuspendedTotals();
-        long appendedBytes = suspended.appendedBytes();
-        long retainedBytes = suspended.retainedBytes();
-        boolean isSteady = true;
-        for (RaftGroup group : partitions.getActiveGroups()) {
-            appendedBytes += group.getCompactor().countAppendedBytes();
-            retainedBytes += group.getCompactor().countRetainedBytes();
-            isSteady &= group.getLeader() != null || group.isCaughtUpFollower();
+    /** {@code hasSlowPurges} says that erasures in the log are missing their deadline. */
+    public void tick(boolean hasSlowPurges) {
+        defersBacklogs = partitions.countBacklogBytes() >= 2 * getMinBacklogBytes();
+        long diskBacklogBytes = compactLogs();
+        if (log.getRetainedBytes() == 0) {
+            lastReleaseMillis = clock.getNowMillis();
         }
-        forecast.addSample(nowMillis, appendedBytes, isSteady);
-        reserveBytes = Math.max(0, Math.min(forecast.getBacklogBytes(), computeMaxBytes()) - retainedBytes);
+        String reason = findDropReason(diskBacklogBytes, hasSlowPurges);
+        if (reason != null) {
+            if (diskBacklogBytes > 0) {
+                LOG.info("{}: drops backlogs of {} bytes, because {}", localShard, diskBacklogBytes, reason);
+                counters.count(Counter.LOG_BACKLOGS_DROPPED);
+            }
+            partitions.getActivity().wakeAll();
+            partitions.getGroups().forEach(group -> group.getCompactor().dropBacklog());
+            updateRetainedPosition();
+        }
+        scheduler.setDebt(BackgroundWork.LOG_SHRINKING, hasDiskPressure() ? 1 : 0);
     }
 
-    public void compactLogs() {
+    /** Reduces each group to its share of the memory, and returns the size of the backlogs' other entries. */
+    public long compactLogs() {
         long shareBytes = computeShareBytes();
-        long retainedBytes = partitions.getActivity().getSuspendedTotals().retainedBytes();
+        long diskBacklogBytes = partitions.getActivity().getSuspendedTotals().diskBacklogBytes();
+        boolean hasReleasedRecords = false;
         laggingGroupCount = 0;
         for (RaftGroup group : partitions.getActiveGroups()) {
-            group.getCompactor().compactLog(group.getCompactor().hasCompleteBacklog() ? Long.MAX_VALUE : shareBytes);
-            long groupBytes = group.getCompactor().countRetainedBytes();
-            retainedBytes += groupBytes;
-            laggingGroupCount += groupBytes > settings.chunkBytes() ? 1 : 0;
+            LogCompactor compactor = group.getCompactor();
+            long previousPosition = compactor.getRetainedPosition();
+            compactor.compactLog(shareBytes);
+            hasReleasedRecords |= compactor.getRetainedPosition() != previousPosition;
+            diskBacklogBytes += compactor.getDiskBacklogBytes();
+            laggingGroupCount +=
+                    compactor.countRetainedBytes() + compactor.getDiskBacklogBytes() > settings.chunkBytes() ? 1 : 0;
         }
-        long maxBytes = computeMaxBytes();
-        if (retainedBytes > maxBytes) {
-            dropBacklogs(retainedBytes - maxBytes, shareBytes);
+        if (hasReleasedRecords) {
+            updateRetainedPosition();
         }
+        return diskBacklogBytes;
     }
 
-    /** Returns whether {@code group} retains so little that it neither counts as lagging nor could lose its backlog. */
+    /** Makes every group append what it needs after a truncation at {@code position}, where the log has just rolled. */
+    void addMark(long position) {
+        lastMarkPosition = position;
+        partitions.getGroups().forEach(group -> group.getCompactor().beginCheckpoint(position));
+        updateRetainedPosition();
+    }
+
+    /** Returns whether {@code group} has so little in memory that {@link #compactLogs} would not change it. */
     boolean isWithinShare(RaftGroup group) {
         return group.getCompactor().countRetainedBytes() <= Math.min(computeShareBytes(), settings.chunkBytes());
     }
 
+    private @Nullable String findDropReason(long diskBacklogBytes, boolean hasSlowPurges) {
+        if (diskBacklogBytes > settings.maxBacklogBytes() || log.getRetainedBytes() > MAX_RETAINED_DISK_BYTES) {
+            return "they exceed the size limit";
+        }
+        // Overwrites can make a backlog larger than the whole store, which is the most that a merge copies.
+        if (diskBacklogBytes
+                > store.getStoredBytes() + (long) MERGE_COST_BYTES_PER_CUSTOMER * store.getCustomerCount()) {
+            return "a merge is faster";
+        }
+        if (log.getRetainedBytes() == 0) {
+            return null;
+        }
+        if (hasDiskPressure()) {
+            return "the disk has too little free space";
+        }
+        if (hasSlowPurges) {
+            return "they delay erasures";
+        }
+        return clock.getNowMillis() - lastReleaseMillis > MAX_RETENTION_MILLIS ? "they exceed the time limit" : null;
+    }
+
+    /** The retained log takes at most half of the space that checkpoints of the full size do not need. */
+    private boolean hasDiskPressure() {
+        long spareBytes =
+                store.getUsableBytes() - Checkpointer.USABLE_BYTES_PER_CHECKPOINT_BYTE * settings.checkpointBytes();
+        return spareBytes < log.getRetainedBytes() || !store.hasCapacity() || !log.hasSpaceFor(LogPriority.PERIODIC);
+    }
+
+    private void updateRetainedPosition() {
+        long position = lastMarkPosition;
+        for (RaftGroup group : partitions.getGroups()) {
+            position = Math.min(position, group.getCompactor().getRetainedPosition());
+        }
+        if (position > log.getRetainedPosition()) {
+            lastReleaseMillis = clock.getNowMillis();
+            log.retainFrom(position);
+        }
+    }
+
+    private long getMinBacklogBytes() {
+        return (long) MIN_BACKLOG_CHUNKS * settings.chunkBytes();
+    }
+
     private long computeShareBytes() {
         return settings.getRecentLogBytes() / Math.max(1, partitions.getGroups().size());
-    }
-
-    /** Overwrites can make a backlog larger than the whole store, which is the most that a merge copies. */
-    private long computeMaxBytes() {
-        return Math.min(settings.retainedLogBytes(), store.getStoredBytes());
-    }
-
-    private void dropBacklogs(long minBytes, long shareBytes) {
-        long droppedBytes = 0;
-        for (RaftGroup group :
-                partitions.getActiveGroups().stream().sorted(EVICTION_ORDER).toList()) {
-            if (droppedBytes < minBytes && group.getCompactor().hasCompleteBacklog()) {
-                long previousBytes = group.getCompactor().countRetainedBytes();
-                group.getCompactor().compactLog(shareBytes);
-                droppedBytes += previousBytes - group.getCompactor().countRetainedBytes();
-                counters.count(
-                        Counter.LOG_BACKLOGS_DROPPED, group.getCompactor().hasCompleteBacklog() ? 0 : 1);
-            }
-        }
     }
 }

@@ -351,16 +351,6 @@ public final class Partition {
         return entryFilter;
     }
 
-    void postponeGapCopies() {
-        gapCopies.postponeCopies();
-    }
-
-    boolean isReceivingBacklog() {
-        return groups.get(0).isReceivingBacklog()
-                || groups.get(1).isReceivingBacklog()
-                || groups.get(2).isReceivingBacklog();
-    }
-
     boolean isLeadingAnyGroup() {
         return groups.stream().anyMatch(group -> group.getLeader() != null);
     }

@@ -33,8 +33,8 @@ public interface PartitionListener {
     /** The replica has replaced {@code previous} by {@code header}, whose placement may differ. */
     void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header);
 
-    /** The log holds contents that no tombstone covers. */
-    void requestFullPurge();
+    /** The log holds contents of the customer that no tombstone covers. */
+    void requestFullPurge(Digest digest);
 
     /** The placement of a customer with unfinished moves has changed. */
     void notifyMoveChange(Digest digest);
@@ -47,6 +47,9 @@ public interface PartitionListener {
 
     /** See {@link LogRetention#hasBacklogCapacity}. */
     boolean hasBacklogCapacity();
+
+    /** See {@link LogRetention#defersBacklogs}. */
+    boolean defersBacklogs();
 
     /** See {@link LogRetention#getLaggingGroupCount}. */
     int getLaggingGroupCount();

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas that one shard hosts at present. */
 public final class Partitions implements HostedGroups {
-    private static final int UNKNOWN_INDEX = -1;
 
     private final LocalShard localShard;
     private final @Nullable Partition[] partitionsByIndex;
@@ -29,9 +28,6 @@ public final class Partitions implements HostedGroups {
     private final ApplyQueue followerApplyQueue;
     private final ActivePartitions activity = new ActivePartitions();
     private long layoutVersion;
-
-    /** The first partition that receives a backlog. It is computed at most once per cycle. */
-    private int firstBacklogIndex = UNKNOWN_INDEX;
 
     // Summaries of all partitions, or null after a change.
     private @Nullable List<HolderDisk> holderDisks;
@@ -171,28 +167,9 @@ public final class Partitions implements HostedGroups {
         return false;
     }
 
-    /**
-     * Gives the whole rate of catch-up to the first partition that needs it. The replica can then lead that one sooner, and
-     * each checkpoint writes fewer customers, with more changes each. The catalog's few entries never wait.
-     */
-    int computeBacklogRateFactor(Partition partition) {
-        int catalogIndex = localShard.getTopology().getCatalogPartition();
-        if (firstBacklogIndex == UNKNOWN_INDEX) {
-            firstBacklogIndex = getActive().stream()
-                    .filter(Partition::isReceivingBacklog)
-                    .mapToInt(Partition::getIndex)
-                    .findFirst()
-                    .orElse(catalogIndex);
-        }
-        if (partition.getIndex() != catalogIndex && firstBacklogIndex < partition.getIndex()) {
-            return 0;
-        }
-        return Math.max(1, partitions.size() - (find(catalogIndex) != null ? 1 : 0));
-    }
-
     /** Flushes the groups that asked for it. Returns whether one has a leadership that no heartbeat has claimed yet. */
     public boolean flushGroups() {
-        firstBacklogIndex = UNKNOWN_INDEX;
+
         boolean hasUnclaimedLeader = false;
         while (!flushQueue.isEmpty()) {
             Leader leader = flushQueue.remove().flushGroup().getLeader();

@@ -32,6 +32,14 @@ public final class Purger {
     private static final int STEP_OWNER_COUNT = 64;
     private static final int STEP_WAITER_COUNT = 64;
 
+    /** Erasures in the log are slow if this many in a row have taken {@link #SLOW_ERASURE_MILLIS}, without their deferred part. */
+    private static final int SLOW_ERASURE_COUNT = 5;
+
+    private static final long SLOW_ERASURE_MILLIS = 2_000;
+
+    /** They are slow too while a deferred part takes this long. */
+    private static final long SLOW_DEFERRED_ERASURE_MILLIS = 60_000;
+
     private record Waiter(Digest digest, Runnable onErased) {}
 
     private static final class Purge {
@@ -43,6 +51,9 @@ public final class Purger {
 
         /** Counts the store and the log. */
         int incompleteCount = 2;
+
+        /** Is set while the log erases. */
+        long logStartMillis = Long.MAX_VALUE;
     }
 
     private final LocalClock clock;
@@ -51,6 +62,7 @@ public final class Purger {
     private final WriteAheadLog log;
     private final RecordStore store;
     private final Checkpointer checkpointer;
+    private final BacklogReader backlogReader;
 
     /** In the order of their start. */
     private final ArrayDeque<Purge> incompletePurges = new ArrayDeque<>();
@@ -71,6 +83,7 @@ public final class Purger {
     private boolean running;
 
     private long nextPurgeMillis;
+    private int slowErasureCount;
 
     public Purger(
             LocalClock clock,
@@ -78,7 +91,9 @@ public final class Purger {
             LoopScheduler scheduler,
             WriteAheadLog log,
             RecordStore store,
-            Checkpointer checkpointer) {
+            Checkpointer checkpointer,
+            BacklogReader backlogReader) {
+        this.backlogReader = backlogReader;
         this.clock = clock;
         this.counters = counters;
         this.scheduler = scheduler;
@@ -115,19 +130,19 @@ public final class Purger {
     /** Runs {@code onErased} once no file holds contents that the customer's present tombstone covers. */
     public void requestPurge(Digest digest, Runnable onErased) {
         requestPurge();
-        nextPurge.customerWaiters.add(new Waiter(digest, onErased));
+        nextPurge.customerWaiters.add(new Waiter(digest, () -> backlogReader.runAfterPresentReads(onErased)));
     }
 
     /**
-     * Runs {@code onErased} once no file holds contents that any present tombstone covers, nor contents without one, such
-     * as those of removed replicas. Other purges do not wait for its checkpoint.
+     * Runs {@code onErased} once no file holds contents that any present tombstone covers, nor contents without one of the
+     * customers from {@code first} to {@code last} inclusive, such as those of a removed replica. Other purges do not wait for its checkpoint.
      */
-    public void requestFullPurge(Runnable onErased) {
+    public void requestFullPurge(Digest first, Digest last, Runnable onErased) {
         if (!store.hasCapacity()) {
             // The checkpoint may need the space of the removed customers.
             requestPurge();
         }
-        checkpointer.requestLogErasure(() -> {
+        checkpointer.requestLogErasure(first, last, () -> {
             requestPurge();
             nextPurge.completionWaiters.add(onErased);
         });
@@ -144,10 +159,19 @@ public final class Purger {
      */
     void requestRangePurge(Digest first, Digest last, Runnable onErased) {
         requestPurge();
-        nextPurge.completionWaiters.add(() -> log.eraseOwnerRange(first, last, onErased));
+        nextPurge.completionWaiters.add(
+                () -> log.eraseOwnerRange(first, last, () -> backlogReader.runAfterPresentReads(onErased)));
+    }
+
+    /** Returns whether erasures in the log take so long that moves miss their deadline. */
+    public boolean hasSlowLogErasures() {
+        long startDeadlineMillis = clock.getNowMillis() - SLOW_DEFERRED_ERASURE_MILLIS;
+        return slowErasureCount >= SLOW_ERASURE_COUNT
+                || incompletePurges.stream().anyMatch(purge -> purge.logStartMillis < startDeadlineMillis);
     }
 
     public void tick() {
+        slowErasureCount = requested || running ? slowErasureCount : 0;
         if (requested && !running && clock.getNowMillis() >= nextPurgeMillis) {
             startPurge();
         }
@@ -163,7 +187,7 @@ public final class Purger {
         unknownOwners.trimToSize();
         if (hasOrphanedContents) {
             // No replayed entry has introduced their owner, so a crash may have interrupted a full purge.
-            requestFullPurge(() -> {});
+            requestFullPurge(Digest.MIN, Digest.MAX, () -> {});
         }
         return false;
     }
@@ -191,7 +215,7 @@ public final class Purger {
         // Replay can mark the store as damaged. Until a checkpoint removes that mark, each start distrusts the disk.
         if (needsCheckpoint || store.isDamaged()) {
             needsCheckpoint = false;
-            checkpointer.requestLogErasure(() -> purgeStore(purge));
+            checkpointer.requestLogErasure(Digest.MIN, Digest.MAX, () -> purgeStore(purge));
         } else {
             purgeStore(purge);
         }
@@ -203,12 +227,17 @@ public final class Purger {
 
     private void purgeLog(Purge purge, Set<Digest> deferredByStore) {
         counters.count(Counter.STORE_ERASURES_DEFERRED, deferredByStore.size());
-        log.eraseContents(
-                purge.raisedGenerations, deferred -> notifyWaiters(purge, deferred), () -> countCompletion(purge));
+        purge.logStartMillis = clock.getNowMillis();
+        log.eraseContents(purge.raisedGenerations, deferred -> notifyWaiters(purge, deferred), () -> {
+            purge.logStartMillis = Long.MAX_VALUE;
+            countCompletion(purge);
+        });
     }
 
     private void notifyWaiters(Purge purge, Set<Digest> deferredByLog) {
         counters.count(Counter.LOG_ERASURES_DEFERRED, deferredByLog.size());
+        slowErasureCount =
+                clock.getNowMillis() - purge.logStartMillis >= SLOW_ERASURE_MILLIS ? slowErasureCount + 1 : 0;
         running = false;
         if (notifyNextWaiters(purge)) {
             scheduler
@@ -229,7 +258,7 @@ public final class Purger {
     private void countCompletion(Purge purge) {
         purge.incompleteCount--;
         while (!incompletePurges.isEmpty() && incompletePurges.element().incompleteCount == 0) {
-            incompletePurges.remove().completionWaiters.forEach(Runnable::run);
+            incompletePurges.remove().completionWaiters.forEach(backlogReader::runAfterPresentReads);
         }
     }
 }

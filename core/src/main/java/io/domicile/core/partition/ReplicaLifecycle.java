@@ -245,7 +245,7 @@ public final class ReplicaLifecycle {
             if (isClosed) {
                 removeData(index);
             }
-            purger.requestFullPurge(() -> {
+            requestFullPurge(index, () -> {
                 pendingReleases.remove(release);
                 signRelease(release, onReleased);
             });
@@ -349,7 +349,12 @@ public final class ReplicaLifecycle {
             return;
         }
         removeData(index);
-        purger.requestFullPurge(() -> runAfterRangePurge(index, () -> finishErasure(index)));
+        requestFullPurge(index, () -> runAfterRangePurge(index, () -> finishErasure(index)));
+    }
+
+    private void requestFullPurge(int index, Runnable onErased) {
+        Topology topology = localShard.getTopology();
+        purger.requestFullPurge(topology.getFirstDigest(index), topology.getLastDigest(index), onErased);
     }
 
     private void finishErasure(int index) {

@@ -17,7 +17,7 @@ final class BacklogPacer {
     private static final long NOT_STARTED = -1;
 
     private final RaftSettings settings;
-    private int rateFactor = 1;
+    private boolean deferred;
     private long deferredSinceMillis = NOT_STARTED;
     private long deadlineMillis = NOT_STARTED;
     private double bytesPerMilli;
@@ -27,12 +27,10 @@ final class BacklogPacer {
         this.settings = settings;
     }
 
-    /** Multiplies the rates by {@code factor}. With 0, the follower gets nothing for up to {@link #MAX_DURATION_MILLIS}. */
-    void setRateFactor(int factor) {
-        if (factor != rateFactor) {
-            rateFactor = factor;
-            deadlineMillis = NOT_STARTED;
-        }
+    /** While this is set, the follower gets nothing, for up to {@link #MAX_DURATION_MILLIS}. */
+    void setDeferred(boolean newDeferred) {
+        deferred = newDeferred;
+        deferredSinceMillis = deferred ? deferredSinceMillis : NOT_STARTED;
     }
 
     /**
@@ -44,17 +42,15 @@ final class BacklogPacer {
         if (checkDeferral(nowMillis)) {
             return 0;
         }
-        int factor = Math.max(1, rateFactor);
+
         if (deadlineMillis == NOT_STARTED) {
-            bytesPerMilli = factor
-                    * Math.max(
-                            (double) backlogBytes / MAX_DURATION_MILLIS,
-                            (double) settings.minCatchUpBytesPerSecond() / 1_000);
+            bytesPerMilli = Math.max(
+                    (double) backlogBytes / MAX_DURATION_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
             deadlineMillis = nowMillis + (long) ((double) backlogBytes / bytesPerMilli);
             creditBytes = 0;
         }
         double overdueBytes = computeOverdueBytes(nowMillis, backlogBytes);
-        creditBytes = Math.max(creditBytes + factor * CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
+        creditBytes = Math.max(creditBytes + CATCH_UP_SPEED * (double) appendedBytes, overdueBytes);
         long grantedBytes = (long) Math.ceil(creditBytes);
         long appendBytes = Math.ceilDiv(settings.chunkBytes(), APPEND_DIVISOR);
         return grantedBytes >= Math.min(appendBytes, backlogBytes) ? Math.min(appendBytes, grantedBytes) : 0;
@@ -74,10 +70,10 @@ final class BacklogPacer {
 
     /** Returns whether the follower gets nothing at present. The first such call starts the time limit for that. */
     boolean checkDeferral(long nowMillis) {
-        if (rateFactor == 0 && deferredSinceMillis == NOT_STARTED) {
+        if (deferred && deferredSinceMillis == NOT_STARTED) {
             deferredSinceMillis = nowMillis;
         }
-        return rateFactor == 0 && nowMillis - deferredSinceMillis < MAX_DURATION_MILLIS;
+        return deferred && nowMillis - deferredSinceMillis < MAX_DURATION_MILLIS;
     }
 
     boolean isOverdue(long nowMillis, long backlogBytes) {

@@ -120,10 +120,7 @@ final class Follower {
             reply.setAppliedIndex(
                     claim.getNeedsAppliedIndex() && !state.isRecovering() ? committer.getEffectiveIndex() : 0);
             reply.setNeedsRedundantIndex(mayDetachEntries());
-            if (!caughtUp) {
-                int rateFactor = stateMachine.getBacklogRateFactor();
-                reply.setBacklogDeferred(rateFactor == 0).setBacklogRateFactor(rateFactor);
-            }
+            reply.setBacklogDeferred(!caughtUp && stateMachine.defersBacklog());
         }
         return reply.setTerm(state.getTerm()).setHolder(admission.isLocalHolder());
     }

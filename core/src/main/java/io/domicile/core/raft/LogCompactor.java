@@ -11,19 +11,26 @@ public final class LogCompactor {
     private final GroupIdentity identity;
     private final PersistentState state;
     private final RaftLog log;
+    private final RetainedLog retainedLog;
     private final StateMachine stateMachine;
     private final Supplier<@Nullable Leader> leadership;
     private final LongSupplier replicatedIndexes;
+
+    /** Some replica must merge, so later entries are of no use to it until it does. */
     private boolean backlogDropped;
+
+    private long highestReplicatedIndex;
 
     LogCompactor(
             GroupIdentity identity,
             PersistentState state,
+            RetainedLog retainedLog,
             StateMachine stateMachine,
             Supplier<@Nullable Leader> leadership,
             LongSupplier replicatedIndexes) {
         this.identity = identity;
         this.state = state;
+        this.retainedLog = retainedLog;
         this.stateMachine = stateMachine;
         this.leadership = leadership;
         this.replicatedIndexes = replicatedIndexes;
@@ -45,9 +52,20 @@ public final class LogCompactor {
         return log.countBytes(log.getCommitIndex(), log.getLastIndex());
     }
 
-    /** Returns a counter that rises by the memory of each appended entry. */
-    public long countAppendedBytes() {
-        return log.getAppendedBytes() + log.getLastIndex() * EntryRing.ROW_BYTES;
+    /** Estimates the size of the entries that a replica lacks, and that only the storage has. */
+    public long getDiskBacklogBytes() {
+        return retainedLog.getSizeBytes();
+    }
+
+    /** Returns the position from which the storage should stay readable, or {@link Long#MAX_VALUE}. */
+    public long getRetainedPosition() {
+        return retainedLog.getFirstPosition();
+    }
+
+    /** Notes that the entries in memory were replayed from {@code position} of the storage on. */
+    public void markReplayStart(long position) {
+        retainedLog.releaseThrough(log.getBaseIndex());
+        retainedLog.addMark(position, log.getBaseIndex());
     }
 
     /** Returns the memory that the applied entries take. */
@@ -59,9 +77,10 @@ public final class LogCompactor {
 
     /**
      * Appends the hard state, the base and the unapplied entries again. Once the state machine's present state is
-     * durable, the host may truncate the records from before this call.
+     * durable, the host may truncate the records from before this call, which end at {@code position}.
      */
-    public void beginCheckpoint() {
+    public void beginCheckpoint(long position) {
+        retainedLog.addMark(position, getAppliedIndex());
         state.rewriteAfter(state.describeBase(getAppliedIndex()));
     }
 
@@ -72,17 +91,26 @@ public final class LogCompactor {
         long appliedIndex = getAppliedIndex();
         long replicatedIndex = replicatedIndexes.getAsLong();
         long unneededIndex = Math.max(log.getBaseIndex(), Math.min(appliedIndex, replicatedIndex));
-        log.compactThrough(log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes));
+        long baseIndex = log.findFirstIndexWithin(unneededIndex, appliedIndex, retainedBytes);
+        retainedLog.releaseThrough(Math.min(appliedIndex, replicatedIndex));
+        retainedLog.addEntriesThrough(baseIndex);
+        log.compactThrough(baseIndex);
         log.getTermHistory().removeBefore(replicatedIndex);
-        // A new leader does not know the position of an absent follower, but its log starts no later than its
-        // predecessor's.
-        backlogDropped = log.getBaseIndex() > unneededIndex || (backlogDropped && log.getBaseIndex() > replicatedIndex);
+        backlogDropped = backlogDropped
+                && replicatedIndex <= highestReplicatedIndex
+                && replicatedIndex < log.getLastIndex()
+                && !(leader != null && leader.hasMergingFollower());
+        // A new leader does not know the position of an absent follower.
+        highestReplicatedIndex = Math.max(highestReplicatedIndex, replicatedIndex);
+        if (backlogDropped) {
+            retainedLog.discardEntries();
+        }
     }
 
-    /** Returns false from when {@link #compactLog} has dropped entries that a replica lacks, until that one is merging. */
-    public boolean hasCompleteBacklog() {
-        Leader leader = leadership.get();
-        return !backlogDropped || (leader != null && leader.hasMergingFollower());
+    /** Keeps no entries in the storage for other replicas, until the one furthest behind advances or merges. */
+    public void dropBacklog() {
+        backlogDropped = true;
+        retainedLog.discardEntries();
     }
 
     long getAppliedIndex() {

@@ -26,6 +26,12 @@ public interface LogStorage {
     /** Appends a record that a restart passes to {@link LogReplayer#replayBase}. */
     void appendBase(LogBase base);
 
+    /** Returns the lowest position of {@link LogCompactor#beginCheckpoint} from which entries can still be read back. */
+    long getRetainedPosition();
+
+    /** Offers stored entries to {@code buffer}, after this call has returned and until that is closed. */
+    void fillBuffer(BacklogBuffer buffer);
+
     /** Allows the sync of each later entry to start {@code delayMillis} late. It is 0 at first. */
     void setSyncDelayMillis(int delayMillis);
 

@@ -171,6 +171,7 @@ final class PersistentState implements LogReplayer {
                 index,
                 replacement.getTerm());
         log.replaceFiltered(index, replacement);
+        log.markDiscontinuity(index);
         storage.appendEntry(index, replacement);
         unsyncedReplacementCount++;
         awaitDurability(_ -> unsyncedReplacementCount--);
@@ -241,6 +242,7 @@ final class PersistentState implements LogReplayer {
         if (log.contains(index, entry.getTerm())) {
             if (entry.isReplacement()) {
                 log.replaceFiltered(index, entry);
+                log.markDiscontinuity(index);
             }
             return;
         }

@@ -59,6 +59,7 @@ public final class RaftGroup implements EntryReader {
     private final RoleTransitions transitions = new Transitions();
     private final PersistentState state;
     private final RaftLog log;
+    private final RetainedLog retainedLog;
     private final Committer committer;
     private final Members members;
     private final LeaderSupport support;
@@ -99,6 +100,7 @@ public final class RaftGroup implements EntryReader {
         this.listener = listener;
         state = new PersistentState(identity, storage);
         log = state.getLog();
+        retainedLog = new RetainedLog(log, storage, stateMachine, listener);
         committer = new Committer(settings, log, stateMachine, listener);
         members = new Members(identity.localReplica(), state, directory);
         support = new LeaderSupport(clock, settings.supportMillis());
@@ -118,7 +120,8 @@ public final class RaftGroup implements EntryReader {
                 transitions,
                 listener);
         election = new Election(identity, clock, state, members, support, transport, node, transitions, listener);
-        compactor = new LogCompactor(identity, state, stateMachine, this::getLeader, this::getReplicatedIndex);
+        compactor =
+                new LogCompactor(identity, state, retainedLog, stateMachine, this::getLeader, this::getReplicatedIndex);
     }
 
     public int getPartition() {
@@ -200,6 +203,7 @@ public final class RaftGroup implements EntryReader {
     public void filterEntries(long ownerKey) {
         wake();
         log.forEachIndex(ownerKey, this::filterEntry);
+        retainedLog.filterEntries(ownerKey);
     }
 
     /** Replaces the payload of an unapplied entry, also in the storage. {@code replacement} must not be longer. */
@@ -591,6 +595,7 @@ public final class RaftGroup implements EntryReader {
         follower.forgetLeader();
         if (leader != null) {
             leader.markSteppedDown();
+            retainedLog.closeBuffers();
             leader = null;
             support.restartLeaderlessTime();
             listener.notifyStepDown();
@@ -641,8 +646,8 @@ public final class RaftGroup implements EntryReader {
         long term = state.getTerm();
         ReplicatorSet replicators = new ReplicatorSet(
                 members.listRemoteReplicas(),
-                (replica, probing) ->
-                        new Replicator(replica, term, settings, clock, log, transport, admission, node, probing));
+                (replica, probing) -> new Replicator(
+                        replica, term, settings, clock, log, retainedLog, transport, admission, node, probing));
         replicators.getAll().forEach(replicator -> replicator.rewindToReplicatedIndex(follower.getReplicatedIndex()));
         Lease lease = new Lease(clock, settings.supportMillis());
         LeadershipTransfer transfer = new LeadershipTransfer(identity, clock, log, replicators, node, listener);

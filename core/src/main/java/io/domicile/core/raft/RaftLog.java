@@ -18,7 +18,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** The entries of one group that are in memory: those after {@link #getBaseIndex}. Committed ones are never replaced. */
-final class RaftLog implements EntryReader {
+final class RaftLog implements EntryRange {
     private final GroupIdentity identity;
     private final EntryRing entries = new EntryRing();
     private final HolderSet holders = new HolderSet();
@@ -32,6 +32,9 @@ final class RaftLog implements EntryReader {
     private long baseTerm;
     private long commitIndex;
 
+    /** Up to this index, the storage may lack entries, or have two versions of one. */
+    private long discontinuityIndex;
+
     RaftLog(GroupIdentity identity) {
         this.identity = identity;
     }
@@ -40,7 +43,8 @@ final class RaftLog implements EntryReader {
         return entries.getBaseIndex();
     }
 
-    long getLastIndex() {
+    @Override
+    public long getLastIndex() {
         return entries.getLastIndex();
     }
 
@@ -104,7 +108,8 @@ final class RaftLog implements EntryReader {
     }
 
     /** Returns the size of the retained entries after {@code afterIndex}, up to {@code throughIndex}. */
-    long countBytes(long afterIndex, long throughIndex) {
+    @Override
+    public long countBytes(long afterIndex, long throughIndex) {
         return entries.getEndOffset(throughIndex) - entries.getEndOffset(afterIndex);
     }
 
@@ -164,6 +169,7 @@ final class RaftLog implements EntryReader {
         checkInvariant(
                 index >= commitIndex, identity, "new base index %d is below commit index %d", index, commitIndex);
         entries.resetBase(index);
+        markDiscontinuity(index);
         termHistory.removeBefore(Long.MAX_VALUE);
         memberships.clear();
         uncommittedHolders.clear();
@@ -175,6 +181,15 @@ final class RaftLog implements EntryReader {
         baseTerm = term;
         memberships.put(getBaseIndex(), membership);
         lastMembership = getMembership(getLastIndex());
+    }
+
+    void markDiscontinuity(long index) {
+        discontinuityIndex = Math.max(discontinuityIndex, index);
+    }
+
+    /** Returns the lowest index after which the index and term of a stored entry identify it as one of this log. */
+    long getMinRereadIndex() {
+        return Math.max(discontinuityIndex, termHistory.getFirstKnownIndex());
     }
 
     TermHistory getTermHistory() {

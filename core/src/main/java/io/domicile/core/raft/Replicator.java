@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.ClaimReply;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.TimeoutNow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's view of one follower in one session. It probes with empty appends until the logs match, then streams
@@ -43,6 +44,7 @@ final class Replicator {
     private final RaftSettings settings;
     private final LocalClock clock;
     private final RaftLog log;
+    private final RetainedLog retainedLog;
     private final Transport transport;
     private final HolderAdmission admission;
     private final LocalNode node;
@@ -101,12 +103,16 @@ final class Replicator {
 
     private boolean batchesAppends;
 
+    /** Is open while the follower lacks entries that have left memory. */
+    private RetainedLog.@Nullable Buffer backlog;
+
     Replicator(
             Replica replica,
             long term,
             RaftSettings settings,
             LocalClock clock,
             RaftLog log,
+            RetainedLog retainedLog,
             Transport transport,
             HolderAdmission admission,
             LocalNode node,
@@ -116,6 +122,7 @@ final class Replicator {
         this.settings = settings;
         this.clock = clock;
         this.log = log;
+        this.retainedLog = retainedLog;
         this.transport = transport;
         this.admission = admission;
         this.node = node;
@@ -204,7 +211,7 @@ final class Replicator {
     }
 
     boolean isBacklogOverdue() {
-        return isPaced() && pacer.isOverdue(clock.getNowMillis(), log.countBytes(nextIndex - 1, log.getLastIndex()));
+        return isPaced() && pacer.isOverdue(clock.getNowMillis(), retainedLog.estimateBytesAfter(nextIndex - 1));
     }
 
     /** Returns whether {@link #sendBacklogSlice} may send anything. */
@@ -213,7 +220,7 @@ final class Replicator {
         setProbing(probing);
         if (isPaced() && pacer.checkDeferral(clock.getNowMillis())) {
             pacedLastIndex = log.getLastIndex();
-            return nextIndex <= log.getBaseIndex();
+            return nextIndex <= retainedLog.getBaseIndex();
         }
         return isPaced();
     }
@@ -321,7 +328,7 @@ final class Replicator {
             lastSupport = heartbeat;
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
-        pacer.setRateFactor(reply.getBacklogDeferred() ? 0 : Math.max(1, reply.getBacklogRateFactor()));
+        pacer.setDeferred(reply.getBacklogDeferred());
         returning = heartbeat.getReceivesBacklog();
         warmingUp = reply.getWarmingUp();
         needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();
@@ -351,6 +358,7 @@ final class Replicator {
             if (reply.getIndex() > matchIndex || (probing && reply.getIndex() == matchIndex)) {
                 matchIndex = reply.getIndex();
                 windowBaseIndex = matchIndex;
+                releaseAcknowledgedEntries();
                 nextIndex = probing ? matchIndex + 1 : Math.max(nextIndex, matchIndex + 1);
                 if (probing) {
                     setProbing(false);
@@ -361,7 +369,7 @@ final class Replicator {
             setProbing(true);
             nextIndex = Math.max(matchIndex, Math.min(reply.getIndex() - 1, reply.getHintIndex())) + 1;
             // A follower that is merging, or that makes no progress, is asked again at the normal interval.
-            if (reply.getIndex() > log.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
+            if (reply.getIndex() > retainedLog.getBaseIndex() && reply.getHintIndex() != lastHintIndex) {
                 sendProbe();
             }
             lastHintIndex = reply.getHintIndex();
@@ -380,6 +388,7 @@ final class Replicator {
             healthySinceMillis = transport.isHealthy(replica) ? healthySinceMillis : NOT_READY;
             if (!transport.isReachable(replica)) {
                 pacer.resetSchedule();
+                closeBacklog();
             }
         }
         if ((probing || isLagging()) && getBacklogMillis() > 0) {
@@ -410,7 +419,7 @@ final class Replicator {
         long sentBytes = sendEntries(pacer.grantBytes(
                 clock.getNowMillis(),
                 log.countBytes(pacedLastIndex, lastIndex),
-                log.countBytes(nextIndex - 1, lastIndex)));
+                retainedLog.estimateBytesAfter(nextIndex - 1)));
         pacedLastIndex = lastIndex;
         pacer.consumeBytes(sentBytes);
         setProbing(probing);
@@ -422,6 +431,42 @@ final class Replicator {
         transport.send(
                 replica,
                 PeerMessage.newBuilder().setTimeoutNow(TimeoutNow.newBuilder().setTerm(term)));
+    }
+
+    void closeBacklog() {
+        if (backlog != null) {
+            backlog.close();
+            backlog = null;
+        }
+    }
+
+    private void releaseAcknowledgedEntries() {
+        if (backlog != null && matchIndex < log.getBaseIndex()) {
+            backlog.removeThrough(matchIndex);
+        } else {
+            closeBacklog();
+        }
+    }
+
+    /** Returns the entries from which the next append is taken, or null if the follower must merge. */
+    private @Nullable EntryRange selectEntries() {
+        if (backlog != null
+                && (backlog.isClosed()
+                        || nextIndex <= backlog.getBaseIndex()
+                        || nextIndex > backlog.getLastIndex() + 1)) {
+            closeBacklog();
+        }
+        if (backlog == null) {
+            if (nextIndex > log.getBaseIndex()) {
+                return log;
+            }
+            if (nextIndex <= retainedLog.getBaseIndex()) {
+                return null;
+            }
+            backlog = retainedLog.openBuffer(replica.nodeId(), nextIndex - 1);
+        }
+        backlog.setPaced(!streaming);
+        return backlog;
     }
 
     /** Also updates {@link #streaming}. */
@@ -436,7 +481,8 @@ final class Replicator {
 
     /** Sends entries until the window is full or they reach {@code limitBytes}, and returns their size. */
     private long sendEntries(long limitBytes) {
-        if (nextIndex <= log.getBaseIndex()) {
+        EntryRange entries = selectEntries();
+        if (entries == null) {
             setProbing(true);
             sendProbe();
             return 0;
@@ -446,10 +492,10 @@ final class Replicator {
         }
         long sentBytes = 0;
         long windowBytes = getWindowBytes();
-        while (nextIndex <= log.getLastIndex()
+        while (nextIndex <= entries.getLastIndex()
                 && sentBytes < limitBytes
-                && log.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
-            boolean isLarge = isNextAppendBulk();
+                && entries.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
+            boolean isLarge = isNextAppendBulk(entries);
             if (!isLarge && isLargeEntryInFlight()) {
                 break;
             }
@@ -461,24 +507,28 @@ final class Replicator {
             Append.Builder append = prepareAppend();
             do {
                 nextIndex++;
-            } while (nextIndex <= log.getLastIndex()
-                    && log.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
+            } while (nextIndex <= entries.getLastIndex()
+                    && entries.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
             if (isLarge) {
                 largeEntryIndex = nextIndex - 1;
-                transport.sendBulkAppend(replica, append, log, nextIndex - 1);
+                transport.sendBulkAppend(replica, append, entries, nextIndex - 1);
             } else {
-                transport.sendAppend(replica, append, log, nextIndex - 1, batchesAppends ? slackMillis : 0);
+                transport.sendAppend(replica, append, entries, nextIndex - 1, batchesAppends ? slackMillis : 0);
             }
-            sentBytes += log.countBytes(append.getPreviousIndex(), nextIndex - 1);
+            sentBytes += entries.countBytes(append.getPreviousIndex(), nextIndex - 1);
         }
         return sentBytes;
     }
 
     /** A large backlog that no pacer limits would delay the other groups' messages, as a large entry would. */
-    private boolean isNextAppendBulk() {
+    private boolean isNextAppendBulk(EntryRange entries) {
         boolean isBacklog = streaming && isLagging();
+        long sizeBytes = isBacklog
+                ? retainedLog.estimateBytesAfter(nextIndex - 1)
+                        - log.countBytes(log.getCommitIndex(), log.getLastIndex())
+                : 0;
         return (isBacklog && isLargeEntryInFlight())
-                || log.countBytes(nextIndex - 1, isBacklog ? log.getCommitIndex() : nextIndex)
+                || Math.max(sizeBytes, entries.countBytes(nextIndex - 1, nextIndex))
                         > (long) LARGE_ENTRY_CHUNKS * settings.chunkBytes();
     }
 
@@ -509,7 +559,7 @@ final class Replicator {
 
     private void sendProbe() {
         replyTimer.start(clock.getNowMillis(), PROBE_INTERVAL_MILLIS);
-        nextIndex = Math.max(nextIndex, log.getBaseIndex() + 1);
+        nextIndex = Math.max(nextIndex, retainedLog.getBaseIndex() + 1);
         if (mayReceive()) {
             sendEmptyAppend();
         }
@@ -523,8 +573,8 @@ final class Replicator {
         return appendHeader
                 .setTerm(term)
                 .setPreviousIndex(nextIndex - 1)
-                .setPreviousTerm(log.getTerm(nextIndex - 1))
-                .setTruncated(nextIndex - 1 == log.getBaseIndex())
+                .setPreviousTerm(retainedLog.getTerm(nextIndex - 1))
+                .setTruncated(nextIndex - 1 <= log.getBaseIndex() && nextIndex - 1 <= retainedLog.getBaseIndex())
                 .setCommitIndex(log.getCommitIndex())
                 .setLastIndex(log.getLastIndex());
     }

@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import io.domicile.protocol.Topology.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class ReplicatorSet {
 
     /** Starts and stops replication, so that it covers exactly {@code replicas}. */
     void updateReplicas(List<Replica> replicas) {
+        closeBacklogs(replica -> !replicas.contains(replica));
         replicators.removeIf(replicator -> !replicas.contains(replicator.getReplica()));
         replicas.stream()
                 .filter(replica -> findReplicator(replica.id()) == null)
@@ -47,9 +49,18 @@ final class ReplicatorSet {
     }
 
     void resetSession(int nodeId) {
+        closeBacklogs(replica -> replica.nodeId() == nodeId);
         replicators.replaceAll(replicator -> replicator.getReplica().nodeId() == nodeId
                 ? factory.createReplicator(replicator.getReplica(), true)
                 : replicator);
+    }
+
+    private void closeBacklogs(Predicate<Replica> isSelected) {
+        for (Replicator replicator : replicators) {
+            if (isSelected.test(replicator.getReplica())) {
+                replicator.closeBacklog();
+            }
+        }
     }
 
     boolean hasUnsentEntries() {

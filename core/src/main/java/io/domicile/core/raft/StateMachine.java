@@ -17,8 +17,8 @@ public interface StateMachine {
     /** Returns the sum of {@link LogCompactor#countHeldBytes} over the groups that share this replica's memory. */
     long countShardHeldBytes();
 
-    /** Returns the multiple of the normal rate at which a busy leader should send missed entries. It may be 0. */
-    int getBacklogRateFactor();
+    /** Returns whether a busy leader should pause the missed entries for which no commit waits. */
+    boolean defersBacklog();
 
     /** Returns the index up to which every entry has taken effect, or is detached. */
     long getAppliedIndex();

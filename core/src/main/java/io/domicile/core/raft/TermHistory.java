@@ -11,6 +11,23 @@ final class TermHistory {
 
     private final List<TermEnd> termEnds = new ArrayList<>();
 
+    /** The terms of the dropped entries from this index on are known. */
+    private long firstKnownIndex;
+
+    long getFirstKnownIndex() {
+        return firstKnownIndex;
+    }
+
+    /** Returns the term at {@code index}, or {@code lastTerm} if that follows all term ends. */
+    long findTerm(long index, long lastTerm) {
+        for (int position = 0; position < termEnds.size(); position++) {
+            if (termEnds.get(position).getIndex() >= index) {
+                return termEnds.get(position).getTerm();
+            }
+        }
+        return lastTerm;
+    }
+
     List<TermEnd> listTermEnds() {
         return List.copyOf(termEnds);
     }
@@ -18,13 +35,17 @@ final class TermHistory {
     void addTermEnd(TermEnd termEnd) {
         termEnds.add(termEnd);
         if (termEnds.size() > 2 * RETAINED_TERM_COUNT) {
-            termEnds.remove(RETAINED_TERM_COUNT);
+            removeTermEnd(RETAINED_TERM_COUNT);
         }
     }
 
     void removeBefore(long index) {
         while (!termEnds.isEmpty() && termEnds.getFirst().getIndex() < index) {
-            termEnds.removeFirst();
+            removeTermEnd(0);
         }
+    }
+
+    private void removeTermEnd(int position) {
+        firstKnownIndex = Math.max(firstKnownIndex, termEnds.remove(position).getIndex() + 1);
     }
 }

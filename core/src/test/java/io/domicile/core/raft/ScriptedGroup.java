@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * finish-reconciliation ID    proposes the end of a reconciliation
  * compact ID...               drops the applied entries from the log
  * apply-backlog ID...         commits one slice of the backlog
- * set-backlog-rate ID FACTOR  makes a follower ask for its backlog at this multiple of the normal rate
+ * set-backlog-deferred ID 0|1 sets whether a follower asks for a pause of its backlog
  * set-slow-sync ID MILLIS     makes ID expect that slow syncs delay each reply by MILLIS
  * make-busy ID...             makes a leader pace the backlog of a lagging follower
  * finish-merge ID...          completes the merge that ID has requested
@@ -98,7 +98,7 @@ final class ScriptedGroup implements ReplicaDirectory {
             case "propose" -> words.subList(2, words.size()).forEach(getReplica(numbers.getFirst())::proposePayload);
             case "cut" -> numbers.stream().skip(1).forEach(id -> network.cutLink(numbers.getFirst(), id));
 
-            case "set-backlog-rate" -> getReplica(numbers.get(0)).setBacklogRateFactor(numbers.get(1));
+            case "set-backlog-deferred" -> getReplica(numbers.get(0)).setDefersBacklog(numbers.get(1) != 0);
             case "set-slow-sync" -> getReplica(numbers.get(0)).setSlowSyncMillis(numbers.get(1));
             case "heal" -> network.restoreLinks();
             case "start" -> numbers.forEach(id -> startReplica(id, false));

@@ -48,7 +48,7 @@ final class TestReplica
     private boolean diskFull;
     private long slowSyncMillis;
     private boolean busy;
-    private int backlogRateFactor = 1;
+    private boolean defersBacklog;
     private boolean flushRequested;
 
     TestReplica(
@@ -139,13 +139,13 @@ final class TestReplica
         diskFull = full;
     }
 
-    void setBacklogRateFactor(int factor) {
-        backlogRateFactor = factor;
+    void setDefersBacklog(boolean defers) {
+        defersBacklog = defers;
     }
 
     @Override
-    public int getBacklogRateFactor() {
-        return backlogRateFactor;
+    public boolean defersBacklog() {
+        return defersBacklog;
     }
 
     @Override

@@ -81,6 +81,16 @@ final class TestStorage implements LogStorage {
     }
 
     @Override
+    public long getRetainedPosition() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void fillBuffer(BacklogBuffer buffer) {
+        throw new AssertionError("no position is retained");
+    }
+
+    @Override
     public void setSyncDelayMillis(int delayMillis) {
         syncDelayMillis = delayMillis;
     }

@@ -13,9 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -53,9 +51,6 @@ public final class HeapSizer {
     private static final Duration INITIAL_COLLECTIONS_TIMEOUT = Duration.ofMillis(800);
 
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
-
-    private static final List<AtomicLong> RESERVES = new CopyOnWriteArrayList<>();
-    private static final long MAX_RESERVE_BYTES = 2L << 30;
 
     private final Runtime runtime = Runtime.getRuntime();
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -95,18 +90,6 @@ public final class HeapSizer {
                                         file,
                                         sumFileBytes(dataDirectory.resolve(".").toFile()))
                                 .runSizing()));
-    }
-
-    /** Returns a variable for the size of the objects that its owner may soon retain. The heap grows as if they were live. */
-    public static AtomicLong createReserve() {
-        AtomicLong reserveBytes = new AtomicLong();
-        RESERVES.add(reserveBytes);
-        return reserveBytes;
-    }
-
-    private static long sumReserveBytes() {
-        return Math.min(
-                MAX_RESERVE_BYTES, RESERVES.stream().mapToLong(AtomicLong::get).sum());
     }
 
     static long computeTargetBytes(long liveBytes, double allocatedBytesPerSecond) {
@@ -155,7 +138,7 @@ public final class HeapSizer {
             file.populatePrefix(Math.max(softLimitBytes, runtime.totalMemory() + SPARE_BYTES));
             LockSupport.parkNanos(INTERVAL.toNanos());
             sampleAllocation();
-            long targetBytes = computeTargetBytes(estimateLiveBytes() + sumReserveBytes(), allocatedBytesPerSecond);
+            long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
             if (targetBytes > softLimitBytes) {
                 long limitBytes = Math.min((long) ((double) targetBytes * GROWTH_FACTOR), maxBytes);
                 file.populatePrefix(limitBytes);

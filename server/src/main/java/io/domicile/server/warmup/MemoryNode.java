@@ -146,7 +146,8 @@ final class MemoryNode implements Network, AutoCloseable {
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
                 SCRUB_INTERVAL_MILLIS,
-                defaults.busyRequestRate());
+                defaults.busyRequestRate(),
+                0);
     }
 
     private static LogSettings createLogSettings() {

@@ -29,14 +29,21 @@ final class ContentsEraser {
     private final LogSettings settings;
     private final WriteFrontier frontier;
     private final SegmentIndexes indexes;
+    private final SpilledIndexes spilledIndexes;
     private final List<BlockEraser> workers;
 
     ContentsEraser(
-            Disk disk, LogSettings settings, SegmentFiles files, WriteFrontier frontier, SegmentIndexes indexes) {
+            Disk disk,
+            LogSettings settings,
+            SegmentFiles files,
+            WriteFrontier frontier,
+            SegmentIndexes indexes,
+            SpilledIndexes spilledIndexes) {
         this.disk = disk;
         this.settings = settings;
         this.frontier = frontier;
         this.indexes = indexes;
+        this.spilledIndexes = spilledIndexes;
         this.workers = Stream.generate(() -> new BlockEraser(settings, files, frontier))
                 .limit(MAX_WORKER_COUNT)
                 .toList();
@@ -75,17 +82,22 @@ final class ContentsEraser {
     }
 
     private long findNextSegment(long minOffset) {
-        return Math.min(
+        long indexedOffset = Math.min(
                 Objects.requireNonNullElse(indexes.current().ceilingKey(minOffset), Erasure.COMPLETE),
                 Objects.requireNonNullElse(indexes.stale().ceilingKey(minOffset), Erasure.COMPLETE));
+        return Math.min(indexedOffset, spilledIndexes.findNextSegment(minOffset));
     }
 
     private void findRanges(long offset, Erasure erasure, List<Range> ranges) {
         long durableOffset = frontier.getDurableOffset();
         OwnerIndex index = indexes.current().get(offset);
-        if (index != null && offset < durableOffset) {
-            int durableCount = (int) Math.min(durableOffset - offset, settings.segmentBytes()) / settings.blockBytes();
-            addRanges(offset, index.findBlocks(erasure::selectFragment).get(0, durableCount), false, ranges);
+        long endOffset = Math.min(durableOffset, erasure.endOffset);
+        if (offset < endOffset) {
+            int blockCount = (int) Math.min(endOffset - offset, settings.segmentBytes()) / settings.blockBytes();
+            BitSet blockIndexes = index != null
+                    ? index.findBlocks(erasure::selectFragment)
+                    : spilledIndexes.findBlocks(offset, erasure);
+            addRanges(offset, blockIndexes.get(0, blockCount), false, ranges);
         }
         index = indexes.stale().get(offset);
         if (index != null && offset >= settings.getSegmentStart(durableOffset)) {

@@ -2,6 +2,7 @@ package io.domicile.storage.wal;
 
 import io.domicile.protocol.Digest;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -17,6 +18,14 @@ final class Erasure {
 
     /** The segments before it are done. One that is recycled between two steps moves to a higher offset, so none is missed. */
     long nextOffset;
+
+    /** Current blocks from this offset on keep their contents. */
+    long endOffset = Long.MAX_VALUE;
+
+    /** The last {@link IndexFile} that was searched, and the result. */
+    long searchedFileOffset = -1;
+
+    final BitSet searchedBlockIndexes = new BitSet();
 
     private final Map<Digest, Integer> generations;
     private final Map<Digest, Integer> deferredGenerations = new HashMap<>();
@@ -63,6 +72,14 @@ final class Erasure {
 
     int getOwnerCount() {
         return generations.size();
+    }
+
+    boolean selectsRange() {
+        return ownerFilter != null;
+    }
+
+    long[] listOwnerHashes() {
+        return fragmentCountsByOwnerHash.keySet().toLongArray();
     }
 
     boolean isComplete() {

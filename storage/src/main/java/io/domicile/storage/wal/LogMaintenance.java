@@ -1,6 +1,7 @@
 package io.domicile.storage.wal;
 
 import io.domicile.storage.disk.Disk;
+import java.util.List;
 import java.util.Objects;
 
 /** Moves the two ends of a log, and zeroes the space outside them on request. Only the maintenance queue calls it. */
@@ -24,6 +25,11 @@ final class LogMaintenance {
     private final WriteFrontier frontier;
     private final SegmentIndexes indexes;
     private final ContentsEraser eraser;
+    private final SpilledIndexes spilledIndexes;
+    private final List<LogStream> streams;
+
+    /** The previous process has left the truncated segments before this offset. They have no index. */
+    private final long unindexedEndOffset;
 
     /** By stream: no current block before this offset holds its contents. */
     private final long[] erasedOffsets;
@@ -43,7 +49,9 @@ final class LogMaintenance {
             ManifestFiles manifestFiles,
             WriteFrontier frontier,
             SegmentIndexes indexes,
-            Manifest manifest) {
+            List<LogStream> streams,
+            Manifest manifest,
+            long firstOffset) {
         this.disk = disk;
         this.settings = settings;
         this.files = files;
@@ -51,8 +59,11 @@ final class LogMaintenance {
         this.frontier = frontier;
         this.indexes = indexes;
         this.manifest = manifest;
-        this.removedOffset = manifest.getStartOffset();
-        this.eraser = new ContentsEraser(disk, settings, files, frontier, indexes);
+        this.streams = streams;
+        this.removedOffset = firstOffset;
+        this.unindexedEndOffset = settings.getSegmentStart(manifest.getStartOffset());
+        this.spilledIndexes = new SpilledIndexes(disk, settings, indexes);
+        this.eraser = new ContentsEraser(disk, settings, files, frontier, indexes, spilledIndexes);
         this.erasedOffsets = new long[manifest.starts().size()];
     }
 
@@ -62,6 +73,10 @@ final class LogMaintenance {
 
     /** Does the next step of {@code erasure}, and returns whether it was the last. */
     boolean continueErasure(Erasure erasure) {
+        if (removedOffset < unindexedEndOffset) {
+            zeroRemovedRange(unindexedEndOffset, true, 0);
+            return false;
+        }
         eraser.continueErasure(erasure);
         return erasure.isComplete();
     }
@@ -102,10 +117,17 @@ final class LogMaintenance {
         // The sectors of older formats would not be recognized as stale.
         if (!truncation.erases && removedOffset >= manifest.legacyEndOffset()) {
             recycleStaleSegments(recycleLimitOffset);
+            // After a long retention, released segments wait for minutes until they are reused or deleted.
+            boolean spillsReleasedSegments = spilledIndexes.hasFiles();
+            spilledIndexes.spillIndexes(
+                    Math.max(
+                            settings.getSegmentStart(spillsReleasedSegments ? removedOffset : getReleasedOffset()),
+                            unindexedEndOffset),
+                    settings.getSegmentStart(manifest.getStartOffset()));
             return new Progress(0, true);
         }
         removeOverwrittenIndexes();
-        long targetOffset = manifest.getStartOffset();
+        long targetOffset = getReleasedOffset();
         long zeroedBytes = 0;
         if (removedOffset < targetOffset) {
             zeroedBytes = zeroRemovedRange(targetOffset, truncation.erases, recycleLimitOffset);
@@ -124,9 +146,18 @@ final class LogMaintenance {
     /** Does the next step of recycling or deleting the segments that truncations have left over. */
     Progress continueShrinking(long recycleLimitOffset) {
         recycleStaleSegments(recycleLimitOffset);
-        long targetOffset = settings.getSegmentStart(manifest.getStartOffset());
+        long targetOffset = settings.getSegmentStart(getReleasedOffset());
         long zeroedBytes = removedOffset < targetOffset ? zeroRemovedRange(targetOffset, false, recycleLimitOffset) : 0;
         return new Progress(zeroedBytes, removedOffset >= targetOffset);
+    }
+
+    /** Returns the offset before which no stream needs the log. No cursor reads the older formats. */
+    private long getReleasedOffset() {
+        long retainedOffset = streams.stream()
+                .mapToLong(stream -> stream.retainedOffset)
+                .min()
+                .orElseThrow();
+        return Math.min(manifest.getStartOffset(), Math.max(retainedOffset, manifest.legacyEndOffset()));
     }
 
     private void removeOverwrittenIndexes() {
@@ -137,10 +168,12 @@ final class LogMaintenance {
 
     private void recycleStaleSegments(long recycleLimitOffset) {
         removeOverwrittenIndexes();
-        long targetOffset = settings.getSegmentStart(manifest.getStartOffset());
+        long targetOffset =
+                removedOffset < unindexedEndOffset ? removedOffset : settings.getSegmentStart(getReleasedOffset());
         long endOffset = manifest.endOffset();
         while (removedOffset < targetOffset && canRecycleTo(endOffset, recycleLimitOffset)) {
             long segmentOffset = settings.getSegmentStart(removedOffset);
+            spilledIndexes.restoreIndexes(segmentOffset);
             files.recycleSegment(segmentOffset, endOffset);
             indexes.stale()
                     .put(
@@ -161,12 +194,13 @@ final class LogMaintenance {
         long startOffset = removedOffset;
         long segmentOffset = settings.getSegmentStart(startOffset);
         removedOffset = Math.min(targetOffset, getStepEnd(startOffset));
-        if (readsBack) {
+        if (readsBack || startOffset < unindexedEndOffset) {
             files.eraseRange(startOffset, removedOffset);
         } else {
             files.zeroRange(startOffset, removedOffset);
         }
         if (removedOffset == segmentOffset + settings.segmentBytes()) {
+            spilledIndexes.restoreIndexes(segmentOffset);
             indexes.current().remove(segmentOffset);
             if (canRecycleTo(manifest.endOffset(), recycleLimitOffset)) {
                 files.recycleSegment(segmentOffset, manifest.endOffset());

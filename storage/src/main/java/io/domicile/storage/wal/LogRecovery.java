@@ -1,6 +1,7 @@
 package io.domicile.storage.wal;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -8,8 +9,14 @@ import java.util.List;
  * Damage is recorded in the manifest before its evidence is repaired, so a crash at any step cannot hide it.
  */
 final class LogRecovery {
-    /** The recovered log, whose next batch will start at {@code nextOffset}, after a block with {@code chainChecksum}. */
-    record Result(Manifest manifest, long nextOffset, int chainChecksum) {}
+    /**
+     * The recovered log, whose next batch will start at {@code nextOffset}, after a block with {@code chainChecksum}. Its files
+     * are zero before {@code firstOffset}.
+     */
+    record Result(Manifest manifest, long firstOffset, long nextOffset, int chainChecksum) {}
+
+    /** More truncated segments than this are erased after the start. */
+    private static final int MAX_ERASED_SEGMENT_COUNT = 24;
 
     /**
      * What follows the intact records.
@@ -34,6 +41,7 @@ final class LogRecovery {
     Result recoverLog() {
         List<Long> segmentOffsets = files.listSegments();
         Manifest manifest = loadManifest(segmentOffsets);
+        files.deleteIndexFiles();
         if (manifest.getStartOffset() == manifest.endOffset()
                 && !manifestFiles.tryAllocateCopies(manifest.starts().size())) {
             // Without a manifest, no segment belongs to the log.
@@ -43,8 +51,11 @@ final class LogRecovery {
         manifestFiles.writeManifest(manifest);
 
         long firstSegmentOffset = settings.getSegmentStart(manifest.getStartOffset());
+        long keptOffset = findKeptOffset(segmentOffsets, firstSegmentOffset);
         for (long offset : segmentOffsets) {
-            if (offset < firstSegmentOffset || offset >= manifest.endOffset()) {
+            if (offset >= keptOffset && offset < firstSegmentOffset && offset == settings.getSegmentStart(offset)) {
+                files.openFullSegment(offset);
+            } else if (offset < firstSegmentOffset || offset >= manifest.endOffset()) {
                 files.removeStaleSegment(offset);
             }
         }
@@ -75,7 +86,20 @@ final class LogRecovery {
             manifest = manifest.withLegacyEndOffset(nextOffset);
             manifestFiles.writeManifest(manifest);
         }
-        return new Result(manifest, nextOffset, reader.getChainChecksum());
+        long firstOffset = keptOffset < firstSegmentOffset ? keptOffset : manifest.getStartOffset();
+        return new Result(manifest, firstOffset, nextOffset, reader.getChainChecksum());
+    }
+
+    /** Returns the start of the complete segments that directly precede {@code firstSegmentOffset}, if they are many. */
+    private long findKeptOffset(List<Long> segmentOffsets, long firstSegmentOffset) {
+        long offset = firstSegmentOffset;
+        while (Collections.binarySearch(segmentOffsets, offset - settings.segmentBytes()) >= 0
+                && files.hasFullSize(offset - settings.segmentBytes())) {
+            offset -= settings.segmentBytes();
+        }
+        return (firstSegmentOffset - offset) / settings.segmentBytes() > MAX_ERASED_SEGMENT_COUNT
+                ? offset
+                : firstSegmentOffset;
     }
 
     /**

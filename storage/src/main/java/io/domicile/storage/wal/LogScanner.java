@@ -48,7 +48,9 @@ public final class LogScanner {
             try (DiskFile file = disk.openFile(name)) {
                 long sizeBytes = file.getSizeBytes();
                 totalBytes += sizeBytes;
-                if (!new ManifestFiles(disk, settings).isIntactCopy(name, sizeBytes)) {
+                if (IndexFile.isIndexName(name)) {
+                    requireZeros(name, file, countIntactIndexBytes(name, file));
+                } else if (!new ManifestFiles(disk, settings).isIntactCopy(name, sizeBytes)) {
                     requireZeros(name, file, scannedBytesByName.getOrDefault(name, 0));
                 }
             }
@@ -153,6 +155,18 @@ public final class LogScanner {
     private void reportUnattributed(long offset, int lengthBytes) {
         long segmentOffset = settings.getSegmentStart(offset);
         visitor.visitUnattributed(SegmentFiles.getFileName(segmentOffset), offset - segmentOffset, lengthBytes);
+    }
+
+    private long countIntactIndexBytes(String name, DiskFile file) {
+        ByteBuffer page = ByteBuffer.allocate(settings.blockBytes());
+        long offset = 0;
+        for (; offset + page.capacity() <= file.getSizeBytes(); offset += page.capacity()) {
+            file.read(offset, page.clear());
+            if (!IndexFile.isIntactPage(name, offset, page)) {
+                break;
+            }
+        }
+        return offset;
     }
 
     private void requireZeros(String name, DiskFile file, long startOffset) {

@@ -66,6 +66,13 @@ public record LogSettings(
         return segmentBytes / blockBytes / 8;
     }
 
+    /** Returns the size of the segments that share an {@link IndexFile}: 64 MiB by default. */
+    long getIndexFileSpanBytes() {
+        int blockCount = segmentBytes / blockBytes;
+        return (long) segmentBytes
+                * Math.min(Math.max(2, blockCount / 64), (1 << OwnerIndex.BLOCK_INDEX_BITS) / blockCount);
+    }
+
     int getQueueChunkBytes() {
         return getTransferBytes() / 4;
     }

@@ -29,6 +29,9 @@ final class LogStream {
     /** While the log ends at this offset, the stream's next record does not fit. */
     volatile long blockedEndOffset = NOT_BLOCKED;
 
+    /** The segments from this offset on are not reused, even if all streams are truncated. Once it is set, it only rises. */
+    volatile long retainedOffset = Long.MAX_VALUE;
+
     // Only the commit thread uses the remaining fields.
     final Map<Long, Roll> encodedRolls = new TreeMap<>();
     long encodedPosition;

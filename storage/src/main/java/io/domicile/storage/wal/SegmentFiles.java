@@ -47,6 +47,10 @@ final class SegmentFiles implements AutoCloseable {
                 .toList();
     }
 
+    void deleteIndexFiles() {
+        disk.listFiles().stream().filter(IndexFile::isIndexName).forEach(disk::deleteFile);
+    }
+
     boolean hasFullSize(long segmentOffset) {
         return getLengthBytes(segmentOffset) == settings.segmentBytes();
     }
@@ -76,6 +80,11 @@ final class SegmentFiles implements AutoCloseable {
     /** Opens an existing segment for a scan. */
     void openSegment(long segmentOffset) {
         openFiles.put(getSegmentNumber(segmentOffset), disk.openFile(getFileName(segmentOffset)));
+    }
+
+    /** Opens an existing segment that {@link #hasFullSize}. */
+    void openFullSegment(long segmentOffset) {
+        openFiles.put(getSegmentNumber(segmentOffset), disk.openDirectFile(getFileName(segmentOffset)));
     }
 
     /** Moves a segment to another offset. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.LogCursor;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.disk.Disk;
@@ -31,6 +32,9 @@ public final class SegmentedLog implements WriteAheadLog {
     /** Covers the permanent parts of reserved records, and leaves room for the records that follow them. */
     private static final int RESERVATION_FACTOR = 2;
 
+    /** Generations are unsigned. */
+    private static final int ALL_GENERATIONS = -1;
+
     private static final Slice NO_CONTENTS = new Slice();
 
     private record Truncation(long startPosition, boolean erases, long awaitedBytes, Runnable onCompleted) {}
@@ -42,6 +46,7 @@ public final class SegmentedLog implements WriteAheadLog {
     private final LogStream stream;
     private final AppendQueue.Producer appendQueue;
     private final RecoveredStream recovered;
+    private final StreamRetention retention;
     private final CommitCycle commitCycle;
     private final Executor shardExecutor;
     private final Scheduler scheduler;
@@ -89,6 +94,7 @@ public final class SegmentedLog implements WriteAheadLog {
         settings = log.getSettings();
         appendQueue = stream.queue.producer;
         lastPosition = stream.durablePosition;
+        retention = new StreamRetention(log, stream, this::runUnlessClosed, () -> shrinking = true);
         stream.wakeShard = () -> shardExecutor.execute(() -> {});
     }
 
@@ -207,6 +213,7 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     private void startTruncationStep(Truncation request) {
+        retention.publishOffset();
         LogStream.Roll roll = Objects.requireNonNull(stream.rollsByPosition.get(request.startPosition));
         LogMaintenance.Truncation target =
                 new LogMaintenance.Truncation(stream.index, roll.offset(), request.startPosition, request.erases);
@@ -216,7 +223,9 @@ public final class SegmentedLog implements WriteAheadLog {
             scheduler.recordStep(BackgroundWork.LOG_MAINTENANCE, progress.zeroedBytes());
             stepYields = !progress.isComplete();
             if (progress.isComplete()) {
-                stream.rollsByPosition.headMap(request.startPosition).clear();
+                stream.rollsByPosition
+                        .headMap(Math.min(request.startPosition, retention.getRetainedPosition()))
+                        .clear();
                 truncation = null;
                 shrinking = true;
                 request.onCompleted.run();
@@ -226,9 +235,10 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private void startShrinkingStep() {
         long recycleLimitOffset = estimateEndOffset() + requestedBytes + settings.maxSpareBytes();
+        shrinking = false;
         submitStep(maintenance -> maintenance.continueShrinking(recycleLimitOffset), progress -> {
             scheduler.recordStep(BackgroundWork.LOG_SHRINKING, progress.zeroedBytes());
-            shrinking = !progress.isComplete();
+            shrinking |= !progress.isComplete();
         });
     }
 
@@ -251,12 +261,18 @@ public final class SegmentedLog implements WriteAheadLog {
         maintenanceInProgress = true;
         log.submitMaintenance(
                 step,
-                result -> shardExecutor.execute(() -> {
-                    if (!closed) {
-                        maintenanceInProgress = false;
-                        onCompleted.accept(result);
-                    }
+                result -> runUnlessClosed(() -> {
+                    maintenanceInProgress = false;
+                    onCompleted.accept(result);
                 }));
+    }
+
+    private void runUnlessClosed(Runnable action) {
+        shardExecutor.execute(() -> {
+            if (!closed) {
+                action.run();
+            }
+        });
     }
 
     @Override
@@ -290,6 +306,27 @@ public final class SegmentedLog implements WriteAheadLog {
     @Override
     public void truncateAndErase(long position, Runnable onErased) {
         requestTruncation(new Truncation(position, true, appendQueue.getWrittenBytes(), onErased));
+        retention.releaseBefore(position);
+    }
+
+    @Override
+    public void retainFrom(long position) {
+        retention.retainFrom(position);
+    }
+
+    @Override
+    public long getRetainedPosition() {
+        return retention.getRetainedPosition();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return retention.getRetainedBytes();
+    }
+
+    @Override
+    public LogCursor openCursor(long position) {
+        return retention.openCursor(position);
     }
 
     private void requestTruncation(Truncation request) {
@@ -328,6 +365,15 @@ public final class SegmentedLog implements WriteAheadLog {
     @Override
     public void eraseOwnerRange(Digest first, Digest last, Runnable onErased) {
         deferredErasures.addErasure(new Erasure(first, last), Set.of(), onErased);
+    }
+
+    @Override
+    public void eraseTruncatedContents(Digest first, Digest last, Runnable onErased) {
+        Erasure truncated = first.equals(last)
+                ? new Erasure(Map.of(first, ALL_GENERATIONS), Integer.MAX_VALUE)
+                : new Erasure(first, last);
+        truncated.endOffset = getStart().offset();
+        deferredErasures.addErasure(truncated, Set.of(), onErased);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -16,6 +18,7 @@ import java.util.function.Function;
  * write and one sync of space that already exists. Any thread may call it, or run the completions of its disk.
  */
 public final class SharedLog implements AutoCloseable {
+    private final Disk disk;
     private final LogSettings settings;
     private final SegmentFiles files;
     private final List<RecoveredStream> recoveredStreams;
@@ -26,6 +29,7 @@ public final class SharedLog implements AutoCloseable {
     private final LogMaintenance maintenance;
     private final WorkQueue commitQueue;
     private final WorkQueue maintenanceQueue;
+    private final Map<Integer, WorkQueue> readQueuesByStream = new ConcurrentHashMap<>();
     private final AtomicBoolean committerRunning = new AtomicBoolean();
     private volatile Manifest manifest;
 
@@ -33,6 +37,7 @@ public final class SharedLog implements AutoCloseable {
         ManifestFiles manifestFiles = new ManifestFiles(disk, settings);
         RecoveredContents contents = new RecoveredContents(settings, streamCount);
         LogRecovery.Result recovered = new LogRecovery(settings, files, manifestFiles, contents).recoverLog();
+        this.disk = disk;
         this.settings = settings;
         this.files = files;
         this.commitCycle = commitCycle;
@@ -46,8 +51,16 @@ public final class SharedLog implements AutoCloseable {
         frontier = new WriteFrontier(recovered.nextOffset());
         committer = new Committer(settings, files, streams, frontier, contents.getIndexes(), recovered.chainChecksum());
         committer.setLimitOffset(manifest.endOffset());
-        maintenance =
-                new LogMaintenance(disk, settings, files, manifestFiles, frontier, contents.getIndexes(), manifest);
+        maintenance = new LogMaintenance(
+                disk,
+                settings,
+                files,
+                manifestFiles,
+                frontier,
+                contents.getIndexes(),
+                streams,
+                manifest,
+                recovered.firstOffset());
         commitQueue = disk.openQueue("log-commit");
         maintenanceQueue = disk.openQueue("log-maintenance");
     }
@@ -108,11 +121,20 @@ public final class SharedLog implements AutoCloseable {
     public void close() {
         commitQueue.close();
         maintenanceQueue.close();
+        readQueuesByStream.values().forEach(WorkQueue::close);
         files.close();
     }
 
     LogSettings getSettings() {
         return settings;
+    }
+
+    SegmentFiles getFiles() {
+        return files;
+    }
+
+    WorkQueue getReadQueue(int streamIndex) {
+        return readQueuesByStream.computeIfAbsent(streamIndex, _ -> disk.openQueue("log-read"));
     }
 
     int getStreamCount() {

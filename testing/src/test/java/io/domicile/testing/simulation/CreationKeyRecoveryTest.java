@@ -75,7 +75,8 @@ class CreationKeyRecoveryTest {
                 settings.idempotencyRetentionMillis(),
                 settings.homeFollowMillis(),
                 3_600_000,
-                settings.busyRequestRate());
+                settings.busyRequestRate(),
+                settings.maxBacklogBytes());
     }
 
     private static Request createKeyedCreation(FaultScript script) {

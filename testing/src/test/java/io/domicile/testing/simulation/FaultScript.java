@@ -192,7 +192,8 @@ final class FaultScript {
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
                 defaults.scrubIntervalMillis(),
-                defaults.busyRequestRate());
+                defaults.busyRequestRate(),
+                defaults.maxBacklogBytes());
     }
 
     /** Returns settings with which a shard saves its store soon after each change. */

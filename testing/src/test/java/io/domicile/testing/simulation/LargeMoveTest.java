@@ -61,7 +61,8 @@ class LargeMoveTest {
                 SETTINGS.idempotencyRetentionMillis(),
                 SETTINGS.homeFollowMillis(),
                 SETTINGS.scrubIntervalMillis(),
-                SETTINGS.busyRequestRate());
+                SETTINGS.busyRequestRate(),
+                SETTINGS.maxBacklogBytes());
         FaultScript.run(settings, script -> {
             writeRecords(script);
             script.cluster.network.addBorderNoise(new SimulatedNetwork.Noise(0, 0, 0.2, 60));

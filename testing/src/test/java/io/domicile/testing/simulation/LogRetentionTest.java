@@ -9,13 +9,13 @@ import io.domicile.protocol.wire.MoveState;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A replica that was down catches up from the leaders' logs while they fit into memory, and merges otherwise. */
+/** A replica that was down catches up from the leaders' logs while its backlog is within the limit, and merges otherwise. */
 class LogRetentionTest {
     private static final int RETAINED_LOG_BYTES = 200_000;
     private static final int VALUE_BYTES = 5_000;
 
     @Test
-    void oneGroupMayUseTheMemoryOfAllGroups() {
+    void oneGroupMayUseTheLimitOfAllGroups() {
         runWithLargeStore(script -> {
             SimulatedNode follower = missWrites(script, RETAINED_LOG_BYTES / 2);
 
@@ -28,7 +28,7 @@ class LogRetentionTest {
     }
 
     @Test
-    void backlogBeyondTheMemoryIsDroppedAndKeptAgainAfterTheMerge() {
+    void backlogBeyondTheLimitIsDroppedAndKeptAgainAfterTheMerge() {
         runWithLargeStore(script -> {
             SimulatedNode follower = missWrites(script, 2 * RETAINED_LOG_BYTES);
             assertThat(script.getCounter(script.getNode(EU, 0), "log_backlogs_dropped"))
@@ -44,7 +44,7 @@ class LogRetentionTest {
 
     @Test
     void cutoverScrubsTheBacklog() {
-        runWithLargeStore(script -> {
+        runWithLargeStore(createSettings().withBufferBytes(RETAINED_LOG_BYTES, 20 * RETAINED_LOG_BYTES), script -> {
             SimulatedNode follower = missWrites(script, 10 * VALUE_BYTES);
             int attempt = script.startMove(EU, US);
             script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
@@ -60,7 +60,11 @@ class LogRetentionTest {
     }
 
     private static void runWithLargeStore(Consumer<FaultScript> steps) {
-        FaultScript.run(createSettings(), script -> {
+        runWithLargeStore(createSettings(), steps);
+    }
+
+    private static void runWithLargeStore(ShardSettings settings, Consumer<FaultScript> steps) {
+        FaultScript.run(settings, script -> {
             for (int index = 0; index < 3 * RETAINED_LOG_BYTES / VALUE_BYTES; index++) {
                 script.write(EU, "stored" + index, "v".repeat(VALUE_BYTES));
             }
@@ -98,6 +102,7 @@ class LogRetentionTest {
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
                 defaults.scrubIntervalMillis(),
-                defaults.busyRequestRate());
+                defaults.busyRequestRate(),
+                RETAINED_LOG_BYTES);
     }
 }

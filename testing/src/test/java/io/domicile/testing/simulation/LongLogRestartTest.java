@@ -100,7 +100,8 @@ class LongLogRestartTest {
                 defaults.idempotencyRetentionMillis(),
                 defaults.homeFollowMillis(),
                 defaults.scrubIntervalMillis(),
-                defaults.busyRequestRate());
+                defaults.busyRequestRate(),
+                defaults.maxBacklogBytes());
     }
 
     private static void writeLongLog(FaultScript script) {

@@ -128,7 +128,7 @@ final class ManyCustomersScenario {
     }
 
     private void catchUpByMerge() {
-        restartNodes(SETTINGS.withBufferBytes(256 << 10, 2 << 20));
+        restartNodes(SETTINGS.withBufferBytes(256 << 10, 2 << 20, 0));
         SimulatedNode follower = script.getNode(EU, 2);
         follower.holdDown(true);
         writeRecords("value", 200);

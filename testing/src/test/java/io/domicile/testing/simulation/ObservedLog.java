@@ -6,6 +6,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.StoreCommit;
+import io.domicile.storage.LogCursor;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
@@ -146,6 +147,31 @@ final class ObservedLog implements WriteAheadLog {
     @Override
     public void eraseOwnerRange(Digest first, Digest last, Runnable onErased) {
         delegate.eraseOwnerRange(first, last, onErased);
+    }
+
+    @Override
+    public void retainFrom(long position) {
+        delegate.retainFrom(position);
+    }
+
+    @Override
+    public long getRetainedPosition() {
+        return delegate.getRetainedPosition();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return delegate.getRetainedBytes();
+    }
+
+    @Override
+    public LogCursor openCursor(long position) {
+        return delegate.openCursor(position);
+    }
+
+    @Override
+    public void eraseTruncatedContents(Digest first, Digest last, Runnable onErased) {
+        delegate.eraseTruncatedContents(first, last, onErased);
     }
 
     @Override

@@ -66,7 +66,10 @@ record Scenario(
                 ShardSettings.DEFAULT.idempotencyRetentionMillis(),
                 drawChance(random, 0.3) ? drawLogUniform(random, 20, 1_000) : ShardSettings.DEFAULT.homeFollowMillis(),
                 drawElement(random, List.of(10L, 50L, ShardSettings.DEFAULT.scrubIntervalMillis())),
-                drawElement(random, List.of(0, ShardSettings.DEFAULT.busyRequestRate())));
+                drawElement(random, List.of(0, ShardSettings.DEFAULT.busyRequestRate())),
+                drawChance(random, 0.5)
+                        ? drawLogUniform(random, 100, 100_000)
+                        : ShardSettings.DEFAULT.maxBacklogBytes());
         int extentBytes = drawLogUniform(random, 256, 8_192);
         SegmentStoreSettings storeSettings = new SegmentStoreSettings(
                 drawElement(random, List.of(4_096, 16_384, 32_768)),

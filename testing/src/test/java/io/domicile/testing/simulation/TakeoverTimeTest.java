@@ -101,7 +101,8 @@ class TakeoverTimeTest {
                     settings.idempotencyRetentionMillis(),
                     settings.homeFollowMillis(),
                     ShardSettings.DEFAULT.scrubIntervalMillis(),
-                    ShardSettings.DEFAULT.busyRequestRate());
+                    ShardSettings.DEFAULT.busyRequestRate(),
+                    settings.maxBacklogBytes());
             home.holdDown(false);
             home.release();
             script.runForMillis(10_000);
