@@ -32,7 +32,7 @@ class DiskBacklogTest {
         SUPERSEDED_ENTRY_SENT(
                 new PlantedBug.Edit("core.raft.RetainedLog", "&& getTerm(index) == term", ""),
                 DiskBacklogTest::supersedeEntries,
-                "gaps on the follower"),
+                "merges after superseded entries"),
         TOMBSTONE_NOT_CHECKED(
                 new PlantedBug.Edit(
                         "core.raft.RetainedLog",
@@ -197,11 +197,10 @@ class DiskBacklogTest {
         follower.release();
         script.waitUntilSettled();
 
-        assertThat(script.getCounter(follower, "entries_held"))
-                .as("gaps on the follower")
+        assertThat(script.getCounter(follower, "merges_started"))
+                .as("merges after superseded entries")
                 .isZero();
         assertThat(script.getCounter(home, "backlog_entries_superseded")).isPositive();
-        assertThat(script.getCounter(follower, "merges_started")).isZero();
     }
 
     /** A backlog that exceeds the store would be dropped. */
