@@ -55,6 +55,14 @@ groups:
           summary: "A sync of the write-ahead log stalled."
           action: "Check the disk. Drain the node if this recurs."
 
+      - alert: DomicileNodeSlow
+        expr: max without (shard) (domicile_shard_slow) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node is far slower than its peers, so other regions lead its groups."
+          action: "Its log says whether the CPU or the disk is slow. Repair the machine, or drain the node."
+
       - alert: DomicileDiskDamaged
         expr: >-
           sum without (shard) (domicile_shard_events_total{event="damaged_disks"}) > 0

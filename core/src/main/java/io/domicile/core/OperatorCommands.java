@@ -126,6 +126,7 @@ final class OperatorCommands {
                 .setIndexBytes(store.getIndexBytes())
                 .setIndexLimitBytes(store.getIndexLimitBytes())
                 .setDiskFull(health.isDiskFull())
+                .setSlow(health.isSlow())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .addAllHolders(holders.listHolders())

@@ -13,6 +13,7 @@ import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.deploy.TopologyFile;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
@@ -29,7 +30,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code node} commands. Each change can be repeated safely. */
-@Command(name = "node", description = "List, add, drain and remove nodes, and check whether they can restart.")
+@Command(
+        name = "node",
+        description = "List, add, drain and remove nodes, set their capacity, and check whether they can restart.")
 public final class NodeCommand {
     private final Console console;
 
@@ -117,6 +120,8 @@ public final class NodeCommand {
         Integer timeoutSeconds;
     }
 
+    private record CapacityResult(String name, int capacityPercent, boolean capacityManual) {}
+
     private record RestartResult(List<String> nodes) {}
 
     public NodeCommand(Console console) {
@@ -168,6 +173,29 @@ public final class NodeCommand {
                     .executeRequest(new AdminRequest.RemoveNode(name, dead), AdminRequest.NodeProgress.class);
             connection.saveTopology(progress.topology());
             printResult(Result.create(name, progress));
+        }
+    }
+
+    @Command(name = "set-capacity", description = "Give a node a smaller share of its region's replicas.")
+    void setCapacity(
+            @Parameters(paramLabel = "NODE", description = "The node's name.") String name,
+            @Parameters(
+                            paramLabel = "PERCENT",
+                            description = "From 10 to 100, or 'auto': 100, and less while the node stays slow.")
+                    String percent,
+            @Mixin ConnectionOptions connection) {
+        boolean isManual = !percent.equals("auto");
+        requireArgument(
+                !isManual || percent.matches("[0-9]{1,9}%?"),
+                "PERCENT must be a whole number or 'auto', not '" + percent + "'");
+        AdminRequest request = new AdminRequest.SetCapacity(
+                name, isManual ? Integer.parseInt(percent.replace("%", "")) : NodeCapacity.MAX_PERCENT, isManual);
+        try (Router router = connection.connect(Role.ADMIN)) {
+            NodeCapacity capacity = router.getAdminClientOfNode(name).executeRequest(request, NodeCapacity.class);
+            console.printResult(
+                    new CapacityResult(name, capacity.percent(), capacity.manual()),
+                    () -> "node %s has a capacity of %s"
+                            .formatted(name, NodeListing.formatCapacity(capacity.percent(), capacity.manual())));
         }
     }
 

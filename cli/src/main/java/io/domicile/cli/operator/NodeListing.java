@@ -2,18 +2,25 @@ package io.domicile.cli.operator;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.Table;
 import io.domicile.client.ShardReport;
+import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.protocol.wire.ReplicaReport;
+import io.domicile.server.admin.AdminRequest;
+import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The result of {@code node list}. It comes from the nodes themselves, so it needs no catalog. */
+/** The result of {@code node list}. Only the capacities need a catalog. */
 record NodeListing(List<Row> nodes) {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -21,8 +28,13 @@ record NodeListing(List<Row> nodes) {
      * One node.
      *
      * @param workPerSecond requests executed plus entries applied
+     * @param capacityPercent null if the catalog is unavailable
      */
-    record Row(@JsonUnwrapped NodeHealth health, long workPerSecond) {}
+    record Row(
+            @JsonUnwrapped NodeHealth health,
+            long workPerSecond,
+            @Nullable Integer capacityPercent,
+            boolean capacityManual) {}
 
     private record ReplicaKey(String node, int partition, int replicaId) {}
 
@@ -41,14 +53,43 @@ record NodeListing(List<Row> nodes) {
         collectWorkCounts(second)
                 .forEach((key, count) -> workByNode.merge(
                         key.node(), Math.max(0, count - firstCounts.getOrDefault(key, count)), Long::sum));
-        return new NodeListing(second.stream()
-                .flatMap(reports -> reports.health().nodes().stream())
-                .map(node -> new Row(node, Math.round(workByNode.getOrDefault(node.name(), 0L) / elapsedSeconds)))
-                .toList());
+        List<Row> rows = new ArrayList<>();
+        for (JurisdictionReports reports : second) {
+            Optional<Map<Integer, NodeCapacity>> capacities = fetchCapacities(router, reports.health(), console);
+            for (NodeHealth node : reports.health().nodes()) {
+                Optional<NodeCapacity> capacity = capacities.map(stored -> NodeCapacity.getOrDefault(
+                        stored, router.findNode(node.name()).id()));
+                rows.add(new Row(
+                        node,
+                        Math.round(workByNode.getOrDefault(node.name(), 0L) / elapsedSeconds),
+                        capacity.map(NodeCapacity::percent).orElse(null),
+                        capacity.filter(NodeCapacity::manual).isPresent()));
+            }
+        }
+        return new NodeListing(rows);
+    }
+
+    static String formatCapacity(@Nullable Integer percent, boolean isManual) {
+        return percent == null ? "-" : percent + (isManual ? "% (manual)" : "%");
+    }
+
+    private static Optional<Map<Integer, NodeCapacity>> fetchCapacities(
+            Router router, JurisdictionHealth health, Console console) {
+        if (!health.catalogAvailable()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(router.getAdminClient(health.name())
+                    .executeRequest(new AdminRequest.ReadCapacities(), AdminRequest.Capacities.class)
+                    .nodes());
+        } catch (CommandException e) {
+            console.printProgress("warning: no capacities of jurisdiction " + health.name() + ": " + e.getMessage());
+            return Optional.empty();
+        }
     }
 
     Table formatTable() {
-        Table table = new Table("NODE", "REGION", "ENDPOINT", "STATE", "REPLICAS", "GROUPS LED", "WORK/S");
+        Table table = new Table("NODE", "REGION", "ENDPOINT", "STATE", "REPLICAS", "GROUPS LED", "WORK/S", "CAPACITY");
         for (Row row : nodes) {
             NodeHealth node = row.health();
             table.addRow(
@@ -58,7 +99,8 @@ record NodeListing(List<Row> nodes) {
                     node.state() + (node.draining() ? ", draining" : ""),
                     node.replicaCount(),
                     node.leaderCount(),
-                    row.workPerSecond());
+                    row.workPerSecond(),
+                    formatCapacity(row.capacityPercent(), row.capacityManual()));
         }
         return table;
     }

@@ -9,14 +9,15 @@ import io.domicile.protocol.wire.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * Computes the next map from the current one and the nodes' reports. The unfinished moves are listed in the map, so any
  * node can resume them. A replica only ever moves to a live, active node of its own region that has room for it.
  *
- * <p>A move for balance must leave the target lighter than the source was, by a margin. Each such move lowers the sum
- * of the squared node weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
+ * <p>A move for balance must leave the target lighter than the source was, by a margin. Each such move lowers the
+ * greater of their weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
  */
 public final class Balancer {
     /** A new balancer knows no rates, and balancing by count alone would undo its predecessor's work. */
@@ -34,19 +35,24 @@ public final class Balancer {
     private final BalancerSettings settings;
     private final NodeLoads loads;
 
-    private Balancer(MapDraft draft, ClusterView view, BalancerSettings settings) {
+    private Balancer(
+            MapDraft draft, ClusterView view, Map<Integer, NodeCapacity> capacities, BalancerSettings settings) {
         this.draft = draft;
         this.view = view;
         this.settings = settings;
-        this.loads = new NodeLoads(draft, view);
+        this.loads = new NodeLoads(draft, view, capacities);
     }
 
     /** Returns the next version of {@code map}, or {@code map} itself if there is nothing to do now. */
     public static Jurisdiction planMap(
-            Topology topology, Jurisdiction map, ClusterView view, BalancerSettings settings) {
+            Topology topology,
+            Jurisdiction map,
+            ClusterView view,
+            Map<Integer, NodeCapacity> capacities,
+            BalancerSettings settings) {
         MapDraft draft = new MapDraft(topology, map);
         pruneFinishedMoves(draft, view.reports());
-        Balancer balancer = new Balancer(draft, view, settings);
+        Balancer balancer = new Balancer(draft, view, capacities, settings);
         // Repairs come first, since a partition has only one move at a time.
         for (boolean sourceIsLive : List.of(false, true)) {
             for (int region = 0; region < Topology.REGION_COUNT; region++) {
@@ -78,10 +84,9 @@ public final class Balancer {
                 .filter(node -> isLeaving(node) && view.isLive(node.id()) == sourceIsLive)
                 .toList();
         for (Node source : sources) {
-            // A node that is down sends nothing, so only the targets limit its replacement.
             for (int partition : List.copyOf(loads.getPartitions(source.id()))) {
                 if (isBlocked(partition)
-                        || (sourceIsLive && isBusy(source.id()))
+                        || (sourceIsLive ? isBusy(source.id()) : areSurvivorsBusy(partition, region))
                         || view.isServing(partition) != isServing) {
                     continue;
                 }
@@ -137,10 +142,12 @@ public final class Balancer {
         List<Integer> partitions = loads.getPartitions(sourceId);
         // The noise in a mean falls with the square root of the time that it covers.
         double noiseFactor = Math.sqrt(Math.max(1, NodeMonitor.RATE_TIME_CONSTANT_MILLIS / view.observedMillis()));
-        double margin = Math.max(MIN_MARGIN, noiseFactor * WORK_MARGIN_FRACTION * (sourceWeight - partitions.size()));
+        double margin = Math.max(
+                MIN_MARGIN,
+                noiseFactor * WORK_MARGIN_FRACTION * (sourceWeight - partitions.size() / loads.getCapacity(sourceId)));
         List<Move> moves = new ArrayList<>();
         for (int targetId : targetIds) {
-            double maxReplicaWeight = sourceWeight - loads.getWeight(targetId) - margin;
+            double maxReplicaWeight = (sourceWeight - loads.getWeight(targetId) - margin) * loads.getCapacity(targetId);
             // A saturated node completes less work than it is sent, so it looks lighter the more it is overloaded.
             if (maxReplicaWeight < 1
                     || !hasDiskSpace(targetId)
@@ -163,15 +170,16 @@ public final class Balancer {
      */
     private Optional<Move> selectMove(List<Move> moves, int region) {
         double lowestWeight = moves.stream()
-                .mapToDouble(move -> loads.getWeight(move.targetId()))
+                .mapToDouble(move -> loads.getWeightAfterMove(move.targetId()))
                 .min()
                 .orElse(0);
         return moves.stream()
-                .filter(move -> loads.getWeight(move.targetId()) < lowestWeight + 1 && !isBusy(move.targetId()))
+                .filter(move ->
+                        loads.getWeightAfterMove(move.targetId()) < lowestWeight + 1 && !isBusy(move.targetId()))
                 .min(Comparator.<Move>comparingInt(move -> loads.countShardReplicas(move.targetId(), move.partition())
                                 - loads.countShardReplicas(move.sourceId(), move.partition()))
                         .thenComparingInt(move -> loads.countNewPeers(move.targetId(), move.partition(), region))
-                        .thenComparingDouble(move -> loads.getWeight(move.targetId())));
+                        .thenComparingDouble(move -> loads.getWeightAfterMove(move.targetId())));
     }
 
     private List<Integer> listTargets(int region) {
@@ -187,6 +195,22 @@ public final class Balancer {
 
     private boolean isBusy(int nodeId) {
         return loads.getMoveCount(nodeId) >= settings.maxMovesPerNode();
+    }
+
+    /** A node that is down sends nothing. The two other shards of {@code partition} together send at most two copies. */
+    private boolean areSurvivorsBusy(int partition, int region) {
+        List<Integer> survivorIds = draft.getReplicas(partition).stream()
+                .filter(replica -> replica.region() != region && view.isLive(replica.nodeId()))
+                .map(Topology.Replica::nodeId)
+                .toList();
+        long copyCount = survivorIds.stream()
+                .flatMap(nodeId -> loads.listShardPartitions(nodeId, partition).stream())
+                .distinct()
+                .filter(other -> draft.isMoving(other, region)
+                        && view.isLive(draft.getNewest(other, region).nodeId())
+                        && view.isServing(other))
+                .count();
+        return copyCount >= Topology.REGION_COUNT - 1;
     }
 
     private boolean hasDiskSpace(int nodeId) {

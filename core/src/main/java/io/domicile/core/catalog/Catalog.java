@@ -10,6 +10,7 @@ import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CapacityRecord;
 import io.domicile.protocol.wire.NodeReport;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
@@ -26,21 +27,24 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * The records of a catalog: the map as compressed JSON, its version as decimal text, one report per node, and the
- * history of retirements and recoveries. The
- * version has its own record so that polling it does not transfer the map.
+ * The records of a catalog: the map as compressed JSON, its version as decimal text, each node's report and
+ * capacity, and the history of retirements and recoveries. The version has its own record so that polling it does not
+ * transfer the map.
  */
 public final class Catalog {
     private static final ObjectMapper MAPPER = Json.createMapper();
     private static final String MAP_KEY = "v1/map";
     private static final String VERSION_KEY = "v1/map-version";
     private static final String REPORT_PREFIX = "v1/report/";
+    private static final String CAPACITY_PREFIX = "v1/capacity/";
     private static final String HISTORY_PREFIX = "v1/history/";
 
     /**
@@ -122,6 +126,25 @@ public final class Catalog {
                         .toList());
     }
 
+    /** Returns the stored capacities, by node id. */
+    public CompletableFuture<Map<Integer, NodeCapacity>> readCapacities() {
+        return readPages(CAPACITY_PREFIX, ByteString.EMPTY, new ArrayList<>())
+                .thenApply(records -> records.stream()
+                        .map(Catalog::parseCapacity)
+                        .collect(Collectors.toMap(NodeCapacity::nodeId, Function.identity())));
+    }
+
+    /** Fails unless the node's record still has the {@code recordVersion} of {@code capacity}. */
+    public CompletableFuture<TransactionResult> writeCapacity(NodeCapacity capacity) {
+        CapacityRecord value = CapacityRecord.newBuilder()
+                .setNodeId(capacity.nodeId())
+                .setPercent(capacity.percent())
+                .setManual(capacity.manual())
+                .build();
+        return execute(createConditionalPut(
+                CAPACITY_PREFIX + capacity.nodeId(), value.toByteString(), capacity.recordVersion()));
+    }
+
     public CompletableFuture<List<ByteString>> readHistory() {
         return readPages(HISTORY_PREFIX, ByteString.EMPTY, new ArrayList<>())
                 .thenApply(
@@ -166,12 +189,8 @@ public final class Catalog {
     }
 
     CompletableFuture<TransactionResult> writeMap(Jurisdiction map, Revision expected) {
-        Operation.Builder version = createPut(VERSION_KEY, ByteString.copyFromUtf8(Long.toString(map.version())));
-        if (expected.recordVersion() == 0) {
-            version.setIfAbsent(true);
-        } else {
-            version.setIfVersion(expected.recordVersion());
-        }
+        Operation.Builder version = createConditionalPut(
+                VERSION_KEY, ByteString.copyFromUtf8(Long.toString(map.version())), expected.recordVersion());
         return execute(version, createPut(MAP_KEY, encodeMap(map)));
     }
 
@@ -214,6 +233,20 @@ public final class Catalog {
 
     private static Operation.Builder createPut(String key, ByteString value) {
         return createOperation(OperationType.OPERATION_TYPE_PUT, key).setValue(value);
+    }
+
+    private static Operation.Builder createConditionalPut(String key, ByteString value, long expectedVersion) {
+        Operation.Builder put = createPut(key, value);
+        return expectedVersion == 0 ? put.setIfAbsent(true) : put.setIfVersion(expectedVersion);
+    }
+
+    private static NodeCapacity parseCapacity(StoredRecord record) {
+        try {
+            CapacityRecord value = CapacityRecord.parseFrom(record.getValue());
+            return new NodeCapacity(value.getNodeId(), value.getPercent(), value.getManual(), record.getVersion());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("the catalog holds a malformed capacity", e);
+        }
     }
 
     private static Revision parseRevision(OperationResult result, long catalogVersion) {

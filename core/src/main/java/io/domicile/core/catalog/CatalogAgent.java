@@ -47,6 +47,7 @@ public final class CatalogAgent {
     private final Map<Integer, NodeReport> refusedReports = new TreeMap<>();
 
     private @Nullable NodeMonitor monitor;
+    private CapacityController capacityController = new CapacityController();
     private Set<Integer> deadNodeIds = Set.of();
     private boolean mapConfirmed;
 
@@ -103,7 +104,11 @@ public final class CatalogAgent {
             }
             int incarnation = statuses.getFirst().getRecovery().getIncarnation();
             return catalog.readReports()
-                    .thenCompose(stored -> runBalancer(revision, addRefusedReports(stored), incarnation));
+                    .thenCombine(
+                            catalog.readCapacities(),
+                            (stored, capacities) ->
+                                    runBalancer(revision, addRefusedReports(stored), capacities, incarnation))
+                    .thenCompose(result -> result);
         });
     }
 
@@ -143,8 +148,10 @@ public final class CatalogAgent {
                         / Math.max(1, statuses.size()))
                 .setStoredBytes(
                         statuses.stream().mapToLong(ShardStatus::getStoredBytes).sum());
-        statuses.forEach(
-                status -> report.addAllReplicas(status.getReplicasList()).setDiskId(status.getDiskId()));
+        report.setSlow(statuses.stream().anyMatch(ShardStatus::getSlow));
+        statuses.forEach(status -> report.addAllReplicas(status.getReplicasList())
+                .addShardBacklogMillis(status.getCountersOrDefault(BACKLOG_COUNTER, 0))
+                .setDiskId(status.getDiskId()));
         statuses.stream()
                 .flatMap(status -> status.getHoldersList().stream())
                 .filter(holder -> !holder.getRetired())
@@ -174,11 +181,16 @@ public final class CatalogAgent {
                         group.getPartition() == catalogPartition && group.getHome() == 0 && group.getLeading());
     }
 
-    private CompletableFuture<Void> runBalancer(Catalog.Revision revision, List<NodeReport> reports, int incarnation) {
+    private CompletableFuture<Void> runBalancer(
+            Catalog.Revision revision,
+            List<NodeReport> reports,
+            Map<Integer, NodeCapacity> capacities,
+            int incarnation) {
         Topology topology = host.getTopology();
         Jurisdiction map = getMap(topology);
         if (monitor == null) {
             monitor = new NodeMonitor(settings, getNowMillis());
+            capacityController = new CapacityController();
         }
         ClusterView view = monitor.observe(map, reports, getNowMillis());
         logNewDeadNodes(topology, view);
@@ -187,9 +199,16 @@ public final class CatalogAgent {
         long minVersion = Math.max(MapRanges.getFirstVersion(incarnation), revision.minMapVersion());
         Jurisdiction next = map.version() < minVersion
                 ? new MapDraft(topology, map).build(minVersion)
-                : Balancer.planMap(topology, map, view, settings);
+                : Balancer.planMap(topology, map, view, capacities, settings);
         if (next.version() > map.version() || revision.mapVersion() < revision.minMapVersion()) {
             return catalog.writeMap(next, revision).thenCompose(result -> host.installMap(next));
+        }
+        NodeCapacity change =
+                capacityController.planChange(map, view, capacities).orElse(null);
+        if (change != null) {
+            String name = topology.getNode(change.nodeId()).name();
+            return catalog.writeCapacity(change)
+                    .thenAccept(_ -> LOG.warn("node {} now has a capacity of {}%", name, change.percent()));
         }
         return findObsoleteReport(map, reports)
                 .map(obsoleteId -> catalog.deleteReport(obsoleteId).thenAccept(result -> {}))

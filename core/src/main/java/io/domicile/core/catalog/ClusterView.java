@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * than the dead node delay is neither live nor dead.
  *
  * @param saturatedNodeIds the nodes that recently could not keep up, so that their work rates understate their load
+ * @param impairedNodeIds the nodes with a shard that is slow, or that had a backlog in the last seconds
  * @param reports the latest report of each node, however old
  * @param workRates requests and entries per second, smoothed
  * @param observedMillis how long the monitor has been able to read the reports
@@ -23,6 +24,7 @@ public record ClusterView(
         Set<Integer> liveNodeIds,
         Set<Integer> deadNodeIds,
         Set<Integer> saturatedNodeIds,
+        Set<Integer> impairedNodeIds,
         List<NodeReport> reports,
         Map<Slot, Double> workRates,
         long observedMillis) {

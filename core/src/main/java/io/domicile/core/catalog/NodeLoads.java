@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * The load of each node once the listed moves have finished. A replica weighs 1 plus a multiple of its work rate relative
- * to the mean of its region, so an idle region is balanced by count, and a busy one mostly by work.
+ * to the mean of its region, so an idle region is balanced by count, and a busy one mostly by work. A node's
+ * weight is the sum, divided by its capacity.
  */
 final class NodeLoads {
     /** With 1, idle replicas offset hot ones so far that one node kept three times the work of another. */
@@ -20,6 +21,7 @@ final class NodeLoads {
 
     private final MapDraft draft;
     private final ClusterView view;
+    private final Map<Integer, NodeCapacity> capacities;
     private final DiskBudget diskBudget;
     private final double[] meanWorkRates = new double[Topology.REGION_COUNT];
     private final Map<Integer, Load> loads = new HashMap<>();
@@ -31,7 +33,8 @@ final class NodeLoads {
         int incomingCount;
     }
 
-    NodeLoads(MapDraft draft, ClusterView view) {
+    NodeLoads(MapDraft draft, ClusterView view, Map<Integer, NodeCapacity> capacities) {
+        this.capacities = capacities;
         this.draft = draft;
         this.view = view;
         this.diskBudget = new DiskBudget(view);
@@ -65,7 +68,17 @@ final class NodeLoads {
     }
 
     double getWeight(int nodeId) {
-        return getLoad(nodeId).weight;
+        return getLoad(nodeId).weight / getCapacity(nodeId);
+    }
+
+    /** Returns the least weight that the node can have after it has received a replica. */
+    double getWeightAfterMove(int nodeId) {
+        return (getLoad(nodeId).weight + 1) / getCapacity(nodeId);
+    }
+
+    /** Returns a fraction of at most 1. */
+    double getCapacity(int nodeId) {
+        return (double) NodeCapacity.getOrDefault(capacities, nodeId).percent() / NodeCapacity.MAX_PERCENT;
     }
 
     List<Integer> getPartitions(int nodeId) {
@@ -117,7 +130,7 @@ final class NodeLoads {
         load.weight += getReplicaWeight(partition, region);
     }
 
-    private List<Integer> listShardPartitions(int nodeId, int partition) {
+    List<Integer> listShardPartitions(int nodeId, int partition) {
         return getPartitions(nodeId).stream()
                 .filter(held -> draft.getShard(held) == draft.getShard(partition))
                 .toList();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Derives liveness and load from successive reads of the node reports. It compares no two clocks, and counts only the
@@ -47,6 +48,7 @@ public final class NodeMonitor {
     private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
     private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> saturatedUntilMillis = new HashMap<>();
+    private final Map<Integer, Long> impairedUntilMillis = new HashMap<>();
     private final Map<Slot, Rate> rates = new HashMap<>();
     private Map<Integer, NodeReport> previousReports = Map.of();
     private long previousReadMillis;
@@ -77,7 +79,10 @@ public final class NodeMonitor {
                     liveUntilMillis.put(nodeId, observedMillis + LIVENESS_TIMEOUT_MILLIS);
                     silentSinceMillis.put(nodeId, observedMillis);
                     addRateSamples(region, previous, current);
-                    if (isSaturated(previous, current)) {
+                    if (current.getSlow() || hasSaturatedShard(previous, current)) {
+                        impairedUntilMillis.put(nodeId, observedMillis + 2 * LIVENESS_TIMEOUT_MILLIS);
+                    }
+                    if (current.getSlow() || isSaturated(previous, current)) {
                         saturatedUntilMillis.put(nodeId, observedMillis + SATURATION_TIMEOUT_MILLIS);
                     }
                 }
@@ -85,8 +90,13 @@ public final class NodeMonitor {
                     liveIds.add(nodeId);
                 }
             }
-            // When a whole region returns, its first node must not find all the others dead.
-            boolean regionIsDown = nodeIds.stream().noneMatch(liveIds::contains);
+            // When a whole region returns, its first nodes must not find all the others dead, and receive their
+            // replicas.
+            long silentCount = nodeIds.stream()
+                    .filter(id -> !liveIds.contains(id) && currentReports.containsKey(id))
+                    .count();
+            boolean regionIsDown = nodeIds.stream().noneMatch(liveIds::contains)
+                    || (silentCount > 1 && 3 * silentCount > nodeIds.size());
             for (int nodeId : nodeIds) {
                 if (regionIsDown || !silentSinceMillis.containsKey(nodeId)) {
                     silentSinceMillis.put(nodeId, observedMillis);
@@ -100,16 +110,33 @@ public final class NodeMonitor {
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().getPerSecond()));
         saturatedUntilMillis.values().removeIf(untilMillis -> untilMillis <= observedMillis);
+        impairedUntilMillis.values().removeIf(untilMillis -> untilMillis <= observedMillis);
         return new ClusterView(
-                liveIds, deadIds, Set.copyOf(saturatedUntilMillis.keySet()), reports, workRates, observedMillis);
+                liveIds,
+                deadIds,
+                Set.copyOf(saturatedUntilMillis.keySet()),
+                Set.copyOf(impairedUntilMillis.keySet()),
+                reports,
+                workRates,
+                observedMillis);
     }
 
     /** A voter that catches up serves no requests yet, so it understates its load just as a backlog does. */
     private static boolean isSaturated(NodeReport previous, NodeReport current) {
-        long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
-        long backlogMillis = current.getBacklogMillis() - previous.getBacklogMillis();
-        return (elapsedMillis > 0 && backlogMillis > MAX_BACKLOG_FRACTION * elapsedMillis)
+        return isLongBacklog(previous, current, current.getBacklogMillis() - previous.getBacklogMillis())
                 || countLaggingVoters(current) > current.getReplicasCount() / 2;
+    }
+
+    /** The mean of a node hides one saturated thread. */
+    private static boolean hasSaturatedShard(NodeReport previous, NodeReport current) {
+        return IntStream.range(0, Math.min(previous.getShardBacklogMillisCount(), current.getShardBacklogMillisCount()))
+                .mapToLong(shard -> current.getShardBacklogMillis(shard) - previous.getShardBacklogMillis(shard))
+                .anyMatch(backlogMillis -> isLongBacklog(previous, current, backlogMillis));
+    }
+
+    private static boolean isLongBacklog(NodeReport previous, NodeReport current, long backlogMillis) {
+        long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
+        return elapsedMillis > 0 && backlogMillis > MAX_BACKLOG_FRACTION * elapsedMillis;
     }
 
     private static long countLaggingVoters(NodeReport report) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -32,7 +33,7 @@ public final class Obstacles {
         if (partitions.isEmpty()) {
             return view.isHolder(node.id()) ? List.of(describeErasure(node, view)) : List.of();
         }
-        NodeLoads loads = new NodeLoads(draft, view);
+        NodeLoads loads = new NodeLoads(draft, view, Map.of());
         Set<String> obstacles = new LinkedHashSet<>();
         for (int partition : partitions) {
             Node target = draft.getNode(

@@ -72,6 +72,11 @@ final class FailbackRamp {
         isHostWarmingUp = warmingUp;
     }
 
+    /** Returns whether this process has been warm, and has led all groups of its region. */
+    boolean isFinished() {
+        return isFinished;
+    }
+
     boolean needsCachePrefill() {
         return prefillPartition != Integer.MAX_VALUE && !grantedGroups.isEmpty() && load.isBusy();
     }

@@ -5,7 +5,6 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
-import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -96,7 +95,6 @@ public final class Heartbeats {
 
         boolean trusted;
         long staleSession;
-        int utilizationPercent;
 
         Link(ClaimExchange claims) {
             this.claims = claims;
@@ -117,6 +115,7 @@ public final class Heartbeats {
     private final RequestLoad load;
     private final FailbackRamp failbackRamp;
     private final TakeoverBalancer balancer;
+    private final LeadershipShedder shedder;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
     private final Utilization utilization = new Utilization();
     private final Map<RaftGroup, List<Replica>> linkedReplicas = new HashMap<>();
@@ -152,6 +151,7 @@ public final class Heartbeats {
         this.session = session;
         this.listener = listener;
         balancer = new TakeoverBalancer(localShard, clock, counters, peers);
+        shedder = new LeadershipShedder(localShard, clock, counters, health, peers);
         load = new RequestLoad(settings.busyRequestRate());
         failbackRamp = new FailbackRamp(localShard, clock, load);
     }
@@ -176,7 +176,7 @@ public final class Heartbeats {
 
     /** Returns whether this shard may ask leaders to keep groups that have caught up here. */
     public boolean mayPostponeGroups() {
-        return health.hasSlowCheckpoints() || failbackRamp.mayPostponeAnyGroup();
+        return shedder.isShedding() || failbackRamp.mayPostponeAnyGroup();
     }
 
     /** Returns whether the next heartbeats and replies would repeat the claims and answers of {@code group}. */
@@ -190,6 +190,7 @@ public final class Heartbeats {
 
     public void recordTick() {
         utilization.recordTick(clock.getNowMillis());
+        shedder.recordTick(failbackRamp.isFinished());
         silentTickCount = arePeersSilent ? Math.min(silentTickCount + 1, ISOLATION_TICK_COUNT) : 0;
         isolated = silentTickCount == ISOLATION_TICK_COUNT;
     }
@@ -226,8 +227,9 @@ public final class Heartbeats {
             confirmDiskIfAccepted();
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
             failbackRamp.observeGroups(groups);
+            shedder.compareWithPeers(sharingPeers);
             if (balancer.observeGroups(groups)) {
-                links.forEach(this::balanceGroups);
+                links.keySet().forEach(this::balanceGroups);
             }
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
@@ -291,13 +293,14 @@ public final class Heartbeats {
                 .setHasSlowCheckpoints(health.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setMinLogPriority(health.getMinLogPriority().level);
+        shedder.writeDelays(reply);
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()
                 && link.claims.tryReceiveClaims(heartbeat)) {
             load.recordLeaderRate(link.claims.hasReceivedClaims() ? heartbeat.getRequestRate() : 0);
             failbackRamp.observeCatchUp(groups.getActiveGroups());
-            link.claims.writeAnswers(heartbeat, reply, (group, claim) -> isPostponed(group, claim, from, link));
+            link.claims.writeAnswers(heartbeat, reply, (group, claim) -> isPostponed(group, claim, from));
             reply.setReceivesBacklog(groups.getActiveGroups().stream().anyMatch(RaftGroup::isReceivingBacklog));
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
         }
@@ -322,51 +325,31 @@ public final class Heartbeats {
             return;
         }
         from.recordReply(reply);
-        link.utilizationPercent = reply.getUtilizationPercent();
         link.claims.receiveAnswers(reply);
-        if (health.hasSlowCheckpoints()) {
-            groups.getGroups().forEach(this::transferToFasterVoter);
-        }
+        shedder.shedGroups(groups);
         if (failbackRamp.mayRewind()) {
-            balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), link.utilizationPercent)
+            balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), reply.getUtilizationPercent())
                     .ifPresent(failbackRamp::rewindStep);
         }
-        balanceGroups(from, link);
+        balanceGroups(from);
     }
 
-    /**
-     * This shard refuses contents as a follower too, so a transfer helps only if both other voters keep up. Under general
-     * overload they do not, since they apply the same changes. The partition selects the voter that is tried first.
-     */
-    private void transferToFasterVoter(RaftGroup group) {
-        Leader leader = group.getLeader();
-        List<Replica> voters = group.listOtherVoters();
-        if (leader == null
-                || !voters.stream()
-                        .map(voter -> peers.get(voter.nodeId()))
-                        .allMatch(peer -> peer.isHealthy() && peer.hasCheckpointHeadroom())) {
-            return;
-        }
-        for (Replica voter : group.getPartition() % 2 == 0 ? voters : voters.reversed()) {
-            if (leader.tryTransferTo(voter.id())) {
-                counters.count(Counter.HANDOVERS_FOR_LOAD);
-                return;
-            }
-        }
-    }
-
-    private void balanceGroups(Peer peer, Link link) {
-        if (!sharingPeers.stream().allMatch(Peer::isHealthy)) {
-            balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), link.utilizationPercent);
+    private void balanceGroups(Peer peer) {
+        HeartbeatReply reply = peer.getLastReply();
+        if (!reply.getSlow() && !sharingPeers.stream().allMatch(Peer::isHealthy)) {
+            balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), reply.getUtilizationPercent());
         }
     }
 
     /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */
-    private boolean isPostponed(RaftGroup group, Claim claim, Peer leader, Link link) {
+    private boolean isPostponed(RaftGroup group, Claim claim, Peer leader) {
         return group.getCommitIndex() < claim.getCommitIndex()
-                || (health.hasSlowCheckpoints() && !leader.hasSlowCheckpoints())
+                || shedder.defersTo(leader)
                 || failbackRamp.isPostponed(
-                        group, groups.getGroups(), utilization.getPercent(), link.utilizationPercent);
+                        group,
+                        groups.getGroups(),
+                        utilization.getPercent(),
+                        leader.getLastReply().getUtilizationPercent());
     }
 
     private boolean checkPeersSilent() {

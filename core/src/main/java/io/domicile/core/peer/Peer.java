@@ -68,14 +68,7 @@ public final class Peer {
     private long contactUntilMillis;
     private long lastReplyMillis;
     private long inboundBacklogMillis;
-    private int slowSyncMillis;
-    private boolean healthy;
-    private boolean hasCapacity;
-    private boolean hasStalledWrites;
-    private boolean hasSlowCheckpoints;
-    private boolean hasCheckpointHeadroom;
-    private boolean receivesBacklog;
-    private int minLogPriorityLevel;
+    private HeartbeatReply lastReply = HeartbeatReply.getDefaultInstance();
     private @Nullable Condition polledCondition;
 
     /** When the replication frame must be sent: {@link #DUE_NOW}, a time, or {@link #NOT_DUE} if it is empty. */
@@ -162,7 +155,11 @@ public final class Peer {
     }
 
     public boolean isHealthy() {
-        return healthy && isReachable();
+        return lastReply.getHealthy() && isReachable();
+    }
+
+    public HeartbeatReply getLastReply() {
+        return lastReply;
     }
 
     public Renewals getRenewals() {
@@ -177,30 +174,30 @@ public final class Peer {
                 isReachable(),
                 isHealthy(),
                 hasStalledWrites(),
-                receivesBacklog,
+                lastReply.getReceivesBacklog(),
                 renewals.isHeartbeatLate(),
                 renewals.isReplyLate());
         return !polledCondition.equals(previous);
     }
 
     public boolean hasCapacity() {
-        return hasCapacity;
+        return lastReply.getHasCapacity();
     }
 
     public boolean hasStalledWrites() {
-        return hasStalledWrites && isReachable();
+        return lastReply.getHasStalledWrites() && isReachable();
     }
 
     public boolean hasSlowCheckpoints() {
-        return hasSlowCheckpoints;
+        return lastReply.getHasSlowCheckpoints();
     }
 
     public boolean hasCheckpointHeadroom() {
-        return hasCheckpointHeadroom;
+        return lastReply.getHasCheckpointHeadroom();
     }
 
     public boolean hasLogSpaceFor(LogPriority priority) {
-        return priority.level >= minLogPriorityLevel;
+        return priority.level >= lastReply.getMinLogPriority();
     }
 
     /** Notes that the disk of this session has already received data for {@code replica}. */
@@ -250,7 +247,7 @@ public final class Peer {
     /** Returns the sum of {@link Durability#getSlowSyncMillis} of this shard and, if it is healthy or needed, the peer. */
     public long getSlowSyncMillis(boolean isNeededForQuorum) {
         boolean includesPeer = isHealthy() || (isNeededForQuorum && isReachable());
-        return durability.getSlowSyncMillis() + (includesPeer ? slowSyncMillis : 0);
+        return durability.getSlowSyncMillis() + (includesPeer ? lastReply.getSlowSyncMillis() : 0);
     }
 
     public boolean hasReplicationBacklog() {
@@ -259,14 +256,7 @@ public final class Peer {
 
     public void recordReply(HeartbeatReply reply) {
         lastReplyMillis = clock.getNowMillis();
-        healthy = reply.getHealthy();
-        slowSyncMillis = reply.getSlowSyncMillis();
-        hasCapacity = reply.getHasCapacity();
-        hasStalledWrites = reply.getHasStalledWrites();
-        hasSlowCheckpoints = reply.getHasSlowCheckpoints();
-        hasCheckpointHeadroom = reply.getHasCheckpointHeadroom();
-        receivesBacklog = reply.getReceivesBacklog();
-        minLogPriorityLevel = reply.getMinLogPriority();
+        lastReply = reply;
         diskRecord.recordSupersededDisks(reply.getSupersededDiskIdsList());
     }
 

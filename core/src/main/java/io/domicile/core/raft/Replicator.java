@@ -280,7 +280,7 @@ final class Replicator {
         return warmingUp;
     }
 
-    /** Returns whether the follower's node still catches up, in this group or another. */
+    /** Returns whether the follower's node is slow, or still catches up in this group or another. */
     boolean isReturning() {
         return returning;
     }
@@ -329,7 +329,7 @@ final class Replicator {
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         pacer.setDeferred(reply.getBacklogDeferred());
-        returning = heartbeat.getReceivesBacklog();
+        returning = heartbeat.getReceivesBacklog() || heartbeat.getSlow();
         warmingUp = reply.getWarmingUp();
         needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();
         recovering = !reply.getSupported();

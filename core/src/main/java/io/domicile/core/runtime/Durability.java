@@ -25,6 +25,7 @@ public final class Durability {
     private boolean stalled;
     private boolean areLoadsStalled;
     private long syncMillis;
+    private long finishedSyncMillis;
 
     /** It equals the last position only if all records since the last flush may wait for {@link #allowedDelayMillis}. */
     private long delayablePosition;
@@ -127,6 +128,7 @@ public final class Durability {
         }
         long durablePosition = log.getDurablePosition();
         long waitMillis = Math.min(nowMillis - lastProgressMillis, MAX_SYNC_MILLIS);
+        finishedSyncMillis = durablePosition != lastDurablePosition ? waitMillis : 0;
         if (durablePosition != lastDurablePosition) {
             syncMillis = waitMillis;
         } else if (durablePosition != log.getLastPosition()) {
@@ -152,6 +154,11 @@ public final class Durability {
     /** Without writes, only the store's loads reveal a disk that hangs. */
     public boolean areLoadsStalled() {
         return areLoadsStalled;
+    }
+
+    /** Returns the duration of the sync whose end the last {@link #checkProgress} has seen, or 0. */
+    long getFinishedSyncMillis() {
+        return finishedSyncMillis;
     }
 
     /** Returns the duration of the last or the running sync, or 0 if the fixed timeouts allow for it. */

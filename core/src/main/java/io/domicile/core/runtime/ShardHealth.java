@@ -43,6 +43,7 @@ public final class ShardHealth {
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
     private boolean busy;
+    private boolean slow;
     private boolean shuttingDown;
     private boolean diskFull;
 
@@ -130,6 +131,11 @@ public final class ShardHealth {
         return durability.isStalled() || (continuousBacklogMillis >= STALLED_BACKLOG_MILLIS && hasCapacity());
     }
 
+    /** Returns the duration of the sync that has ended since the previous tick, or 0. */
+    public long getFinishedSyncMillis() {
+        return durability.getFinishedSyncMillis();
+    }
+
     /** Returns whether this shard is a good choice as a leader. */
     public boolean isHealthy() {
         return !shuttingDown && !durability.isStalled() && !durability.areLoadsStalled() && hasCapacity();
@@ -148,6 +154,15 @@ public final class ShardHealth {
             sampleStartMillis = nowMillis;
             sampledRequestCount = requestCount;
         }
+    }
+
+    /** Returns whether the loop or the disk has recently been far slower than that of a peer. The shard stays healthy. */
+    public boolean isSlow() {
+        return slow;
+    }
+
+    public void setSlow(boolean isSlow) {
+        slow = isSlow;
     }
 
     public boolean isShuttingDown() {

@@ -41,6 +41,7 @@ class BalancerTest {
             cluster.runSeconds(random.nextInt(15));
         }
         IntStream.range(0, 3).forEach(cluster::addNode);
+        IntStream.range(0, 3).forEach(region -> addNodesUntilTwoThirdsRun(cluster, region));
 
         cluster.runUntilStable();
 
@@ -52,6 +53,14 @@ class BalancerTest {
                     .summaryStatistics();
             assertThat(counts.getSum()).isEqualTo(8L * shardCount + 1);
             assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
+        }
+    }
+
+    /** The balancer waits for an operator while more than one node, and over a third of a region, are silent. */
+    private static void addNodesUntilTwoThirdsRun(ModelCluster cluster, int region) {
+        while (3 * cluster.listRunningNodes(region).size()
+                < 2 * cluster.getMap().regions().get(region).nodes().size()) {
+            cluster.addNode(region);
         }
     }
 
@@ -97,6 +106,9 @@ class BalancerTest {
         List<Integer> initialPartitions = cluster.topology.listPartitions(saturated.id());
         Set<Integer> affectedNodeIds = isLagging ? cluster.laggingNodeIds : cluster.saturatedNodeIds;
         affectedNodeIds.add(saturated.id());
+        cluster.catalog
+                .writeCapacity(new NodeCapacity(saturated.id(), NodeCapacity.MAX_PERCENT, true, 0))
+                .join();
 
         cluster.runSeconds(300);
         assertThat(cluster.topology.listPartitions(saturated.id())).isEqualTo(initialPartitions);
@@ -245,12 +257,13 @@ class BalancerTest {
                 Set.of(target.id(), report.getNodeId()),
                 Set.of(dead.id()),
                 Set.of(),
+                Set.of(),
                 List.of(report.build()),
                 Map.of(),
                 0);
 
         Topology planned = cluster.topology.withJurisdiction(
-                Balancer.planMap(cluster.topology, cluster.getMap(), view, ModelCluster.SETTINGS));
+                Balancer.planMap(cluster.topology, cluster.getMap(), view, Map.of(), ModelCluster.SETTINGS));
 
         assertThat(planned.listPartitions(target.id())).containsExactly(1, 3, 4, 5, 6, 7);
     }

@@ -43,6 +43,6 @@ class ClusterViewTest {
     }
 
     private static ClusterView createView(NodeReport... reports) {
-        return new ClusterView(Set.of(1, 2), Set.of(), Set.of(), List.of(reports), Map.of(), 0);
+        return new ClusterView(Set.of(1, 2), Set.of(), Set.of(), Set.of(), List.of(reports), Map.of(), 0);
     }
 }

@@ -39,6 +39,8 @@ final class ModelCluster implements Clock {
     final Catalog catalog = new Catalog(store);
     final Set<Integer> stoppedNodeIds = new HashSet<>();
 
+    final Set<Integer> slowNodeIds = new HashSet<>();
+
     /** These nodes have a backlog all the time. */
     final Set<Integer> saturatedNodeIds = new HashSet<>();
 
@@ -105,6 +107,7 @@ final class ModelCluster implements Clock {
         @Override
         public CompletableFuture<List<ShardStatus>> getShardStatuses() {
             ShardStatus.Builder status = ShardStatus.newBuilder()
+                    .setSlow(slowNodeIds.contains(id))
                     .putCounters(CatalogAgent.BACKLOG_COUNTER, saturatedNodeIds.contains(id) ? nowMillis : 0)
                     .setStoredBytes(known.listPartitions(id).size() * REPLICA_BYTES);
             for (int partition : known.listPartitions(id)) {

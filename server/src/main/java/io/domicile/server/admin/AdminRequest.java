@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
     @Type(AdminRequest.RevokeUser.class),
     @Type(AdminRequest.ConfigureFeed.class),
     @Type(AdminRequest.InspectNode.class),
+    @Type(AdminRequest.SetCapacity.class),
+    @Type(AdminRequest.ReadCapacities.class),
     @Type(AdminRequest.ReadMap.class),
     @Type(AdminRequest.RetireDisk.class),
     @Type(AdminRequest.RecordRecovery.class),
@@ -26,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface AdminRequest {
     static boolean isRead(AdminRequest request) {
-        return request instanceof InspectNode || request instanceof ReadMap || request instanceof ReadHistory;
+        return request instanceof InspectNode
+                || request instanceof ReadMap
+                || request instanceof ReadHistory
+                || request instanceof ReadCapacities;
     }
 
     /** Returns a {@link Topology}. {@code known} is the operator's, which may have newer maps of other jurisdictions. */
@@ -53,6 +59,15 @@ public sealed interface AdminRequest {
 
     /** Returns a {@link Topology} with the catalog's map. */
     record ReadMap() implements AdminRequest {}
+
+    /** Returns a {@link NodeCapacity}. The balancer may change it again unless it is {@code manual}. */
+    record SetCapacity(String node, int percent, boolean manual) implements AdminRequest {}
+
+    /** Returns {@link Capacities}. */
+    record ReadCapacities() implements AdminRequest {}
+
+    /** The capacities that the catalog stores, by node id. */
+    record Capacities(Map<Integer, NodeCapacity> nodes) {}
 
     /** Returns a {@link DiskState}. */
     record RetireDisk(String node, long diskId) implements AdminRequest {}

@@ -3,9 +3,11 @@ package io.domicile.server.admin;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.Topology;
 import io.domicile.server.audit.AuditLog;
@@ -131,6 +133,9 @@ public final class AdminService {
             case AdminRequest.RevokeUser revoke ->
                 session.updateMap(topology -> MapEdits.revokeUser(topology, revoke.user()));
             case AdminRequest.ConfigureFeed feed -> configureFeed(session, feed.retentionSeconds());
+            case AdminRequest.SetCapacity change -> setCapacity(session, change);
+            case AdminRequest.ReadCapacities _ ->
+                new AdminRequest.Capacities(session.retryRequest(session.getCatalog()::readCapacities));
             case AdminRequest.ReadMap _ -> session.readTopology();
             case AdminRequest.RetireDisk retire -> history.retireDisk(session, caller, retire);
             case AdminRequest.RecordRecovery recovery -> history.recordRecovery(session, caller, recovery);
@@ -165,6 +170,21 @@ public final class AdminService {
         });
     }
 
+    private NodeCapacity setCapacity(CatalogSession session, AdminRequest.SetCapacity change) {
+        Topology topology = session.readTopology();
+        Topology.Node node = MapEdits.requireNode(topology, change.node());
+        if (node.state() == Topology.NodeState.REMOVED
+                || !topology.locateNode(node.id()).jurisdiction().name().equals(jurisdiction)) {
+            throw new IllegalArgumentException("node " + node.name() + " is no member of jurisdiction " + jurisdiction);
+        }
+        Catalog catalog = session.getCatalog();
+        return session.retryRequest(() -> catalog.readCapacities().thenCompose(stored -> {
+            long recordVersion = NodeCapacity.getOrDefault(stored, node.id()).recordVersion();
+            NodeCapacity capacity = new NodeCapacity(node.id(), change.percent(), change.manual(), recordVersion);
+            return catalog.writeCapacity(capacity).thenApply(_ -> capacity);
+        }));
+    }
+
     private static AdminRequest.NodeProgress inspectNode(CatalogSession session, String name) {
         ClusterView view = session.waitForLiveness();
         return describeNode(session.readTopology(), name, view);
@@ -185,6 +205,7 @@ public final class AdminService {
             case AdminRequest.DrainNode drain ->
                 Order.describeNodeChange(drain.cancel() ? "cancel_drain" : "drain_node", drain.node());
             case AdminRequest.RemoveNode remove -> Order.describeNodeChange("remove_node", remove.node());
+            case AdminRequest.SetCapacity change -> Order.describeNodeChange("set_capacity", change.node());
             case AdminRequest.RevokeUser revoke -> Order.describeRevocation(List.of(revoke.user()));
             case AdminRequest.ConfigureFeed feed ->
                 Order.describeNodeChange(

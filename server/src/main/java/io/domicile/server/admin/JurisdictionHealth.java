@@ -151,19 +151,21 @@ public record JurisdictionHealth(
         return servingGroupCount == groupCount && catalogAvailable;
     }
 
-    /** Returns whether it serves, and a full disk or a quarantined customer keeps it from having no problems. */
+    /** Returns whether it serves, and a full disk, a slow node or a quarantined customer keeps it from having no problems. */
     public boolean isServingWithLastingProblem() {
         return serving
                 && catalogAvailable
                 && nodes.stream().allMatch(node -> node.isUp() || node.diskFull())
-                && (quarantinedCustomerCount > 0 || nodes.stream().anyMatch(NodeHealth::diskFull));
+                && (quarantinedCustomerCount > 0 || nodes.stream().anyMatch(node -> node.diskFull() || node.isSlow()));
     }
 
     /** Returns what is left to repair or hand over. */
     @JsonProperty(value = "problems", access = JsonProperty.Access.READ_ONLY)
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
-        nodes.stream().filter(node -> !node.isUp()).forEach(node -> problems.add(node.name() + " " + node.state()));
+        nodes.stream()
+                .filter(node -> !node.isUp() || node.isSlow())
+                .forEach(node -> problems.add(node.name() + " " + node.state()));
         nodes.stream().filter(NodeHealth::diskFull).forEach(node -> problems.add(node.name() + " has a full disk"));
         nodes.stream()
                 .filter(node -> node.damagedCustomerCount() > 0)

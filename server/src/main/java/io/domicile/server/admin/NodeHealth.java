@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /**
  * What the shards of one node report.
  *
- * @param state {@code up}, {@code waiting_for_peers}, {@code catching_up}, {@code recovering} or {@code unreachable}
+ * @param state {@code up}, {@code slow}, {@code waiting_for_peers}, {@code catching_up}, {@code recovering} or {@code unreachable}
  * @param diskFull the data volume has no space left
  * @param damagedCustomerCount the customers whose records the node is repairing from another replica
  * @param unrepairableCustomerCount those of them that are damaged on every replica
@@ -35,6 +35,7 @@ public record NodeHealth(
         int replicaCount,
         int leaderCount) {
     private static final String UP = "up";
+    private static final String SLOW = "slow";
     private static final String UNREACHABLE = "unreachable";
 
     static NodeHealth create(
@@ -53,8 +54,10 @@ public record NodeHealth(
             state = "recovering";
         } else if (!groups.stream().allMatch(GroupStatus::getCaughtUp)) {
             state = "catching_up";
+        } else if (shards.stream().anyMatch(ShardStatus::getRefusesClients)) {
+            state = "waiting_for_peers";
         } else {
-            state = shards.stream().anyMatch(ShardStatus::getRefusesClients) ? "waiting_for_peers" : UP;
+            state = shards.stream().anyMatch(ShardStatus::getSlow) ? SLOW : UP;
         }
         return new NodeHealth(
                 node.name(),
@@ -108,6 +111,11 @@ public record NodeHealth(
     }
 
     public boolean isUp() {
-        return state.equals(UP);
+        return state.equals(UP) || isSlow();
+    }
+
+    @JsonIgnore
+    public boolean isSlow() {
+        return state.equals(SLOW);
     }
 }

@@ -218,6 +218,9 @@ public final class NodeMetrics {
         Gauge debt = createGauge("domicile_background_debt", "0 if the work is on time, and 1 if it no longer pauses")
                 .labelNames("shard", "work")
                 .register(current);
+        Gauge slow = createGauge("domicile_shard_slow", "1 while the shard avoids leading groups because it is slow")
+                .labelNames("shard")
+                .register(current);
         Counter events = Counter.builder()
                 .name("domicile_shard_events_total")
                 .help("Events since the process started")
@@ -248,6 +251,7 @@ public final class NodeMetrics {
                 storage.labelValues(shard, "unsaved").set((double) status.getUnsavedBytes());
                 indexMemory.labelValues(shard, "used").set((double) status.getIndexBytes());
                 indexMemory.labelValues(shard, "limit").set((double) status.getIndexLimitBytes());
+                slow.labelValues(shard).set(status.getSlow() ? 1 : 0);
                 debt.labelValues(shard, "checkpoint").set(status.getCheckpointDebt());
                 debt.labelValues(shard, "cleaning").set(status.getCleaningDebt());
                 status.getCountersMap()

@@ -29,13 +29,16 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.opentest4j.TestAbortedException;
 
 /**
  * A cluster from {@code local start}, which is whole again before each test. The classes that
  * {@link SharedClusterOrderer} lists share one unless Failsafe has several forks, so their customer ids and markers
  * must differ. Any other class gets its own.
  */
-final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback {
+final class ClusterExtension
+        implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, TestExecutionExceptionHandler {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
     /** On any machine, so that requests and moves cross shards. */
@@ -43,6 +46,7 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
 
     static final String SHARDS_OPTION = "--shards=" + SHARD_COUNT;
 
+    private static final int LOG_TAIL_LINES = 25;
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -100,6 +104,27 @@ final class ClusterExtension implements BeforeAllCallback, BeforeEachCallback, A
     @Override
     public void afterEach(ExtensionContext context) {
         installation.hasFailedTest |= context.getExecutionException().isPresent();
+    }
+
+    /** Adds the last log lines of each node that is down to a failure, since the cluster's files may be unavailable later. */
+    @Override
+    public void handleTestExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        StringBuilder logTails = new StringBuilder();
+        for (JsonNode node : readStatus().required("nodes")) {
+            if (node.required("pid").isNull()) {
+                Path directory = Path.of(node.required("directory").asText());
+                logTails.append("\n").append(node.required("name").asText()).append(" is down:");
+                Stream.of("server.log", "output.log")
+                        .map(directory::resolve)
+                        .filter(Files::exists)
+                        .map(file -> contentOf(file.toFile()).lines().toList())
+                        .flatMap(lines -> lines.stream().skip(Math.max(0, lines.size() - LOG_TAIL_LINES)))
+                        .forEach(line -> logTails.append("\n  ").append(line));
+            }
+        }
+        throw logTails.isEmpty() || failure instanceof TestAbortedException
+                ? failure
+                : new AssertionError(failure.toString() + logTails, failure);
     }
 
     /** Starts or resumes every node, and returns once all replicas are caught up. */

@@ -360,7 +360,8 @@ class RecoveryAfterNodeChangeTest {
                             .build())
                     .toList();
             Set<Integer> liveNodeIds = Set.of(firstNodes.get(0).nodeId, firstNodes.get(1).nodeId);
-            ClusterView view = new ClusterView(liveNodeIds, Set.of(), Set.of(), reports, Map.of(), OBSERVATION_MILLIS);
+            ClusterView view =
+                    new ClusterView(liveNodeIds, Set.of(), Set.of(), Set.of(), reports, Map.of(), OBSERVATION_MILLIS);
             Topology.Jurisdiction map = script.cluster.maps.getMap(EU);
             Topology reverted = script.cluster
                     .maps

@@ -186,6 +186,8 @@ class SlowDiskTest {
             delaySyncs(script.getNode(EU, 1), 1_100);
             delaySyncs(script.getNode(EU, 2), 1_100);
             home.release();
+            // Its slow peers would otherwise hand all their groups over, even if the failback did not work.
+            home.findShard(0).setUtilization(65);
 
             for (int count = 0; count < 300; count++) {
                 script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("key/" + count, "value"));
