@@ -50,8 +50,15 @@ detached changes. The replicated index is an offset from the commit index. Sampl
 The slowest write took 1.3 to 2.1 s at the test's seven loads, and 1.8 and 1.9 s with another seed at 70 and 72%; the timeout is 4.5 s.
 Those drains took 205 to 426 s, and 1,110 and 918 s, since the writes and heartbeats leave almost no bandwidth.
 
-## Writes still fail at some schedules (open)
+## Handovers failed on the congested link
 
-`DrainTest.drainFailsNoWriteAboveHalfOfLinkBandwidth` failed at one of twelve loads when the index left the heap, passed at `b5ba9f28`, and fails two writes at `c6aa28d8`.
-In the trace of the first failure, the drained node's handover fails on the congested link, and another region leads for 11 s. One group is then handed over eight times
-in 3.5 s, and the draining node wins it back each time. The second failure was not traced. No fix was attempted, and the test is marked as expected to fail.
+After unrelated changes, the test failed again at single loads. Traces showed three causes:
+
+| Cause | Fix |
+|---|---|
+| The successor was still catching up in another partition, so the drained leader handed over to another region, whose links then carried more writes. | A healthy leader waits up to 15 s for the home replica. |
+| The drained node's own connections were idle, so it won the group back before the successor's votes arrived: over 25 times in one trace. | It does not campaign for 1 s. |
+| Votes waited behind appends for longer than a campaign may last. | Votes use the heartbeats' connection. |
+
+With only the first two, 19 of the 20 loads from 58 to 77% passed. With all three, all 20 did, and 137 of 140 handovers succeeded at the first attempt.
+A first version of the second fix never shortened any postponement, which delayed the election after a leader's withdrawal.

@@ -59,6 +59,11 @@ public final class Peer {
     private final Outbox bulkOutbox;
     private final DeferredMessages deferredMessages = new DeferredMessages();
 
+    /** Votes use the heartbeats' connection, or a backlog of appends would make every election time out. */
+    private final Outbox voteOutbox;
+
+    private final DeferredMessages deferredVotes = new DeferredMessages();
+
     private final Set<RemoteReplica> confirmedHolders = new HashSet<>();
 
     /** The established session, or 0. */
@@ -98,6 +103,7 @@ public final class Peer {
         this.nodeId = nodeId;
         diskRecord = new PeerDiskRecord(durability, nodeId);
         renewals = new Renewals(settings.supportMillis());
+        voteOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeEnvelope);
         heartbeatOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
         replicationOutbox = new Outbox(counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
         bulkOutbox = new Outbox(counters, network, nodeId, Lane.BULK, this::writeEnvelope);
@@ -233,6 +239,7 @@ public final class Peer {
         replicationOutbox.discardMessages();
         bulkOutbox.discardMessages();
         deferredMessages.discardMessages();
+        deferredVotes.discardMessages();
     }
 
     public void recordHeartbeat(Heartbeat heartbeat) {
@@ -323,6 +330,11 @@ public final class Peer {
         return deferredMessages.reserveMessage(localSession.getId(), log.getLastPosition());
     }
 
+    /** Like {@link #reserveDeferredMessage}, for a vote or a request for one. It can overtake other messages. */
+    ProtoWriter reserveDeferredVote() {
+        return deferredVotes.reserveMessage(localSession.getId(), log.getLastPosition());
+    }
+
     /** Sends the replication frame even if all its messages may wait. */
     void flushReplication() {
         frameDueMillis = NOT_DUE;
@@ -330,6 +342,10 @@ public final class Peer {
     }
 
     void flush() {
+        if (!deferredVotes.isEmpty()
+                && deferredVotes.releaseMessages(localSession.getId(), log.getDurablePosition(), voteOutbox)) {
+            voteOutbox.flush();
+        }
         boolean hasReleasedMessages = !deferredMessages.isEmpty()
                 && deferredMessages.releaseMessages(localSession.getId(), log.getDurablePosition(), replicationOutbox);
         if (hasReleasedMessages

@@ -23,9 +23,9 @@ public record RemoteReplica(int partition, int localId, int id, int region, Peer
     /** Sends once the write-ahead log is durable up to its present end, unless either session ends first. */
     public void sendWhenDurable(PeerMessage.Builder message) {
         if (getSession() != 0) {
-            peer.reserveDeferredMessage()
-                    .writeMessage(
-                            PeerFrame.MESSAGES_FIELD_NUMBER, address(message).build());
+            boolean isVote = message.hasVoteRequest() || message.hasVoteReply();
+            ProtoWriter frame = isVote ? peer.reserveDeferredVote() : peer.reserveDeferredMessage();
+            frame.writeMessage(PeerFrame.MESSAGES_FIELD_NUMBER, address(message).build());
         }
     }
 

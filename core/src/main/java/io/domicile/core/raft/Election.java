@@ -54,6 +54,7 @@ final class Election {
     /** The end of the running phase; when idle, the earliest start of the next campaign. */
     private long deadlineMillis;
 
+    private long postponedUntilMillis = Long.MIN_VALUE;
     private long nextSendMillis;
     private long nextYieldMillis;
 
@@ -103,8 +104,13 @@ final class Election {
 
     /** Leaves the next election to the other replicas for at least {@code delayMillis}. */
     void postponeCampaign(long delayMillis) {
+        postponedUntilMillis = clock.getNowMillis() + delayMillis;
+        yieldToCandidate(delayMillis);
+    }
+
+    private void yieldToCandidate(long delayMillis) {
         cancelCampaign();
-        deadlineMillis = clock.drawDeadline(delayMillis);
+        deadlineMillis = Math.max(postponedUntilMillis, clock.drawDeadline(delayMillis));
     }
 
     void resetSession(int nodeId) {
@@ -234,7 +240,7 @@ final class Election {
         if (phase != Phase.VOTE && nowMillis >= nextYieldMillis) {
             // Yielding is rate-limited, so that a candidate that never wins cannot block the others.
             nextYieldMillis = nowMillis + YIELD_INTERVAL_MILLIS;
-            postponeCampaign(TIMEOUT_MILLIS / 2);
+            yieldToCandidate(TIMEOUT_MILLIS / 2);
         }
         return true;
     }
@@ -249,7 +255,7 @@ final class Election {
         }
         if (votedReplicaId == PersistentState.NO_VOTE) {
             state.setTermAndVote(request.getTerm(), from.id());
-            postponeCampaign(TIMEOUT_MILLIS);
+            yieldToCandidate(TIMEOUT_MILLIS);
         }
         return true;
     }

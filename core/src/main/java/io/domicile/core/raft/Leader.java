@@ -461,7 +461,7 @@ public final class Leader {
         announceCommit = false;
         Replicator transferee = transfer.findReadyTransferee();
         if (transferee != null && !state.isStorageStalled()) {
-            transitions.stepDownAndPostponeCampaign(LeadershipTransfer.TIMEOUT_MILLIS);
+            transitions.stepDownAndPostponeCampaign(transfer.getCampaignDelayMillis());
             transferee.sendTimeoutNow();
         }
     }

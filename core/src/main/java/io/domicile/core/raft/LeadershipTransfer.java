@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
  * whole log, and steps down before it sends {@code TimeoutNow}, so its lease has ended before any voter ignores it.
  */
 final class LeadershipTransfer {
-    static final long TIMEOUT_MILLIS = 150;
+    private static final long TIMEOUT_MILLIS = 150;
+
+    /** How long a leader that is being replaced waits for a home replica that is warming up. */
+    private static final long MAX_SUCCESSOR_WAIT_MILLIS = 15_000;
+
+    /** Outlasts the transferee's campaign. The former leader's idle connections would otherwise let it win again. */
+    private static final long REPLACED_CAMPAIGN_DELAY_MILLIS = 1_000;
 
     /** How long the home replica must be healthy, so that a flapping node does not take its groups back. */
     private static final long FAILBACK_DELAY_MILLIS = 1_000;
@@ -30,6 +36,8 @@ final class LeadershipTransfer {
 
     /** The end of the running transfer, or else the earliest start of the next. */
     private long deadlineMillis;
+
+    private long successorDeadlineMillis = Long.MAX_VALUE;
 
     LeadershipTransfer(
             GroupIdentity identity,
@@ -106,9 +114,22 @@ final class LeadershipTransfer {
                 : null;
     }
 
+    /** Returns how long this replica leaves the election to others after it has stepped down for a transfer. */
+    long getCampaignDelayMillis() {
+        return isStaying() ? TIMEOUT_MILLIS : REPLACED_CAMPAIGN_DELAY_MILLIS;
+    }
+
+    private boolean isStaying() {
+        return Quorums.isVoter(Quorums.complete(log.getLastMembership()), identity.getReplicaId());
+    }
+
     private @Nullable Replicator selectTransferee() {
         Membership target = Quorums.complete(log.getLastMembership());
-        boolean staying = target.getVoters(identity.getRegion()).getReplicaId() == identity.getReplicaId();
+        boolean staying = isStaying();
+        if (!staying) {
+            successorDeadlineMillis =
+                    Math.min(successorDeadlineMillis, clock.getNowMillis() + MAX_SUCCESSOR_WAIT_MILLIS);
+        }
         boolean urgent = !staying || !node.isHealthy();
         if (!urgent && log.isReconciling()) {
             // A new leader would start the reconciliation again.
@@ -126,6 +147,14 @@ final class LeadershipTransfer {
                     && replicator.isReadyFor(urgent ? 0 : MIN_READY_MILLIS)
                     && (urgent || replicator.isHealthyFor(FAILBACK_DELAY_MILLIS))) {
                 return replicator;
+            }
+            // A third region would lead only briefly, and its links would have to carry the group's writes.
+            if (region == identity.home()
+                    && !staying
+                    && node.isHealthy()
+                    && replicator.isHealthy()
+                    && clock.getNowMillis() < successorDeadlineMillis) {
+                return null;
             }
             if (urgent && (selected == null || selected.isWarmingUp()) && replicator.isReadyFor(0)) {
                 selected = replicator;

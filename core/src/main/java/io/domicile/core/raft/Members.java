@@ -3,6 +3,7 @@ package io.domicile.core.raft;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.Voter;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,19 +68,19 @@ final class Members {
                 .toList();
     }
 
-    /** Returns whether {@code learner} should become the voter of its region in place of {@code voter}. */
+    /**
+     * Returns whether {@code learner} should become the voter of its region in place of {@code voter}. That is the newest
+     * listed replica. If it is on the node of {@code voter}, it cannot open before that has been replaced, by any other.
+     */
     boolean isSuccessor(Replica learner, Voter voter) {
         int voterId = voter.getReplicaId();
         return learner.id() != voterId
                 && (learner.id() > voterId || directory.hasLeft(voterId))
-                && isNewestInRegion(learner, voter);
-    }
-
-    /** Ignores another replica on the node of {@code voter}, which cannot open before the voter has been replaced. */
-    private boolean isNewestInRegion(Replica replica, Voter voter) {
-        return directory.getListed().stream()
-                .filter(other -> other.nodeId() != voter.getNodeId())
-                .noneMatch(other -> other.region() == replica.region() && other.id() > replica.id());
+                && directory.getListed().stream()
+                        .filter(other -> other.region() == learner.region())
+                        .max(Comparator.comparingInt(Replica::id))
+                        .filter(newest -> newest.id() > learner.id() && newest.nodeId() != voter.getNodeId())
+                        .isEmpty();
     }
 
     private void refreshLists() {

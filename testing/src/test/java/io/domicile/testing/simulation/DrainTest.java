@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains the first node of a region onto a second one. */
 class DrainTest {
@@ -54,7 +53,6 @@ class DrainTest {
 
     /** Whether a write fails at one load depends on the schedule, so the test has several. */
     @Test
-    @ExpectedToFail(value = "Handovers fail on a congested link", withExceptions = KnownBugException.class)
     void drainFailsNoWriteAboveHalfOfLinkBandwidth() {
         for (int loadPercent : List.of(72, 70, 68, 66, 64, 62, 60)) {
             checkDrainOverSlowLinks(loadPercent);
@@ -90,8 +88,9 @@ class DrainTest {
                             () -> failedCount + " writes failed before the drain");
 
                     SimulatedNode node = startDrain(script, 0);
-                    long drainFailedCount = countFailedWrites(script, valueBytes, () -> isDrained(script, node));
-                    KnownBugException.throwIf(drainFailedCount > 0, drainFailedCount + " writes failed");
+                    assertThat(countFailedWrites(script, valueBytes, () -> isDrained(script, node)))
+                            .as("failed writes")
+                            .isZero();
                 });
     }
 
