@@ -2,6 +2,7 @@ package io.domicile.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.merge.ListedCustomers;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
@@ -52,8 +53,9 @@ final class FrameValidator {
                 partitions.belongsToShard(
                         Positions.getDigest(message.getErasureRequest().getCustomer()));
             case LIST_REPLY ->
-                message.getListReply().getDetachedChangesList().stream()
-                        .allMatch(change -> change.getHome() >= 0 && change.getHome() < Topology.REGION_COUNT);
+                ListedCustomers.isValidPage(message.getListReply())
+                        && message.getListReply().getDetachedChangesList().stream()
+                                .allMatch(change -> change.getHome() >= 0 && change.getHome() < Topology.REGION_COUNT);
             default -> true;
         };
     }

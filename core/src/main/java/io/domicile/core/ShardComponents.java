@@ -10,6 +10,7 @@ import io.domicile.core.lease.Heartbeats;
 import io.domicile.core.listing.CustomerLister;
 import io.domicile.core.listing.ReadIndexes;
 import io.domicile.core.merge.CatchUp;
+import io.domicile.core.merge.MergeContext;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.move.Locator;
@@ -304,18 +305,11 @@ final class ShardComponents {
 
     private CatchUp createCatchUp(Host host, RandomGenerator random) {
         return new CatchUp(
-                localShard,
-                settings,
-                clock,
-                random,
-                counters,
-                health,
-                loopScheduler,
+                new MergeContext(localShard, settings, clock, random, counters, health, loopScheduler, customers),
                 host.computeQueue(),
-                store,
+                host.scheduler(),
                 incarnations,
                 partitions,
-                customers,
                 checkpointer);
     }
 

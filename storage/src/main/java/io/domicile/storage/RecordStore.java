@@ -223,6 +223,16 @@ public interface RecordStore extends AutoCloseable {
     /** Prepares an encoded {@link Change} that has only mutations for an import. Any thread may call it. */
     SortedMutations sortMutations(Slice mutations);
 
+    /** Starts to read whole customers for the imports of another store. */
+    ExtentBatch createExtentBatch();
+
+    /**
+     * Like {@link #sortMutations}, for the output of {@link ExtentBatch#tryWriteRecords}. The result is the first part of an import
+     * that is no delta, and that the caller ends within the same step. Returns null unless the extents are intact ones of {@code digest}.
+     */
+    @Nullable
+    SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations);
+
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);
 

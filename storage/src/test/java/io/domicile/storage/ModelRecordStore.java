@@ -211,6 +211,16 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public ExtentBatch createExtentBatch() {
+        throw new UnsupportedOperationException("The model has no extents");
+    }
+
+    @Override
+    public SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations) {
+        throw new UnsupportedOperationException("The model has no extents");
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return createImport(digest, true);
     }

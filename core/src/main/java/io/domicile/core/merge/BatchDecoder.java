@@ -5,6 +5,7 @@ import io.domicile.core.stream.StreamReceiver;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CopyReply;
+import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.WorkQueue;
@@ -29,14 +30,19 @@ final class BatchDecoder {
     private final RecordStore store;
     private final WorkQueue workQueue;
     private final ProtoWriter buffer;
+    private final CopyRequest request;
     private final Runnable onDecoded;
     private final StreamReceiver<CopyReply> stream = new StreamReceiver<>();
     private final ArrayDeque<DecodedChunk> decodedChunks = new ArrayDeque<>();
     private boolean isDecoding;
     private long takenCount;
 
+    /** The index in {@link #request} of the customer that is decoded next. Only tasks of {@link #workQueue} use it. */
+    private int customerIndex;
+
     /** Only tasks of {@code workQueue} use {@code buffer}. */
-    BatchDecoder(RecordStore store, WorkQueue workQueue, ProtoWriter buffer, Runnable onDecoded) {
+    BatchDecoder(RecordStore store, WorkQueue workQueue, ProtoWriter buffer, CopyRequest request, Runnable onDecoded) {
+        this.request = request;
         this.store = store;
         this.workQueue = workQueue;
         this.buffer = buffer;
@@ -89,12 +95,35 @@ final class BatchDecoder {
         Slice part = new Slice();
         for (CustomerChunk customer : customers) {
             int offset = part.getEndOffset();
-            if (Integer.compareUnsigned(customer.getMutationBytes(), batch.getLength() - offset) > 0
-                    || !Batches.isValidBatch(part.wrap(batch.getArray(), offset, customer.getMutationBytes()))) {
+            RecordStore.SortedMutations decoded =
+                    Integer.compareUnsigned(customer.getMutationBytes(), batch.getLength() - offset) > 0
+                            ? null
+                            : decodePart(customer, part.wrap(batch.getArray(), offset, customer.getMutationBytes()));
+            if (decoded == null) {
                 return new DecodedChunk(customers, null);
             }
-            mutations.add(store.sortMutations(part));
+            mutations.add(decoded);
+            customerIndex += customer.getUnavailable() || customer.hasHeader() ? 1 : 0;
         }
         return new DecodedChunk(customers, mutations);
+    }
+
+    /** Returns null if {@code part} is malformed. */
+    private RecordStore.@Nullable SortedMutations decodePart(CustomerChunk customer, Slice part) {
+        int extentBytes = customer.getExtentBytes();
+        if (Integer.compareUnsigned(extentBytes, part.getLength()) > 0) {
+            return null;
+        }
+        Slice extents = new Slice().wrap(part.getArray(), part.getOffset(), extentBytes);
+        Slice mutations = new Slice().wrap(part.getArray(), extents.getEndOffset(), part.getLength() - extentBytes);
+        if (!Batches.isValidBatch(mutations)) {
+            return null;
+        }
+        if (extents.isEmpty()) {
+            return store.sortMutations(mutations);
+        }
+        return customer.hasHeader() && !customer.getDelta() && customerIndex < request.getCustomersCount()
+                ? store.verifyExtents(Positions.getDigest(request.getCustomers(customerIndex)), extents, mutations)
+                : null;
     }
 }

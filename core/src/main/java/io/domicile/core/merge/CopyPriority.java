@@ -18,8 +18,12 @@ final class CopyPriority {
     /** {@code peer} is the other end, and {@code chunkCount} the length of the stream so far. */
     static WorkClass selectWorkClass(Partition partition, RemoteReplica peer, CopyRequest request, long chunkCount) {
         WorkClass mergeClass = selectMergeClass(partition, peer);
-        boolean isSmall = request.getCustomersCount() < MIN_MERGE_CUSTOMER_COUNT && chunkCount < MAX_URGENT_CHUNK_COUNT;
+        boolean isSmall = !isMergeRequest(request) && chunkCount < MAX_URGENT_CHUNK_COUNT;
         return mergeClass == WorkClass.CATCH_UP && isSmall ? WorkClass.REQUEST_BLOCKING : mergeClass;
+    }
+
+    static boolean isMergeRequest(CopyRequest request) {
+        return request.getCustomersCount() >= MIN_MERGE_CUSTOMER_COUNT;
     }
 
     static WorkClass selectMergeClass(Partition partition, RemoteReplica peer) {

@@ -1,5 +1,6 @@
 package io.domicile.core.merge;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
@@ -24,7 +25,7 @@ import io.domicile.storage.RecordStore;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +41,15 @@ final class CopyReceiver {
     /** A timeout discards the open import, so it grows to half of the time that the import has taken, up to this. */
     static final long MAX_STREAM_TIMEOUT_MILLIS = 10_000;
 
-    private static final int MAX_QUEUED_CUSTOMERS = 10_000;
-    private static final int MAX_REQUESTED_CUSTOMERS = 512;
+    private static final int CHUNK_BYTES_PER_REQUESTED_CUSTOMER = 64;
 
-    private record PendingCopy(RemoteReplica peer, long minSequence) {}
+    /** A merge fills about two. */
+    private static final int MAX_QUEUED_REQUESTS = 3;
+
+    /** A request reads this many positions again. An older position is as safe, but can get records that are no longer needed. */
+    private static final int CURRENT_POSITION_COUNT = 256;
+
+    private record PendingCopy(RemoteReplica peer, long minSequence, CustomerPosition position) {}
 
     private record InFlightRequest(RemoteReplica peer, long session, CopyRequest request, BatchDecoder stream) {}
 
@@ -53,7 +59,8 @@ final class CopyReceiver {
     private final Partition partition;
     private final Customers customers;
     private final Repair repair;
-    private final Function<Runnable, BatchDecoder> decoderFactory;
+    private final BiFunction<CopyRequest, Runnable, BatchDecoder> decoderFactory;
+    private final int requestSize;
     private final int slot;
     private final LoopScheduler.Task task;
     private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
@@ -71,27 +78,28 @@ final class CopyReceiver {
 
     private long importStartMillis;
 
-    /** {@code decoderFactory} takes the action that follows each result of the decoder. */
+    /** {@code decoderFactory} takes a request, and the action that follows each result of its decoder. */
     CopyReceiver(
-            LocalClock clock,
-            Counters counters,
-            ShardHealth health,
-            LoopScheduler scheduler,
+            MergeContext context,
             Partition partition,
-            Customers customers,
             Repair repair,
-            Function<Runnable, BatchDecoder> decoderFactory,
+            BiFunction<CopyRequest, Runnable, BatchDecoder> decoderFactory,
             int slot) {
-        this.clock = clock;
-        this.counters = counters;
-        this.health = health;
+        clock = context.clock();
+        counters = context.counters();
+        health = context.health();
+        customers = context.customers();
+        requestSize = computeRequestSize(context.settings());
+        task = context.scheduler().createTask(WorkClass.CATCH_UP, this::runStep);
         this.partition = partition;
-        this.customers = customers;
         this.repair = repair;
         this.decoderFactory = decoderFactory;
         this.slot = slot;
+    }
 
-        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
+    /** Returns the most customers that a request has. By default, the stream of that many small ones outlasts a round trip. */
+    static int computeRequestSize(ShardSettings settings) {
+        return Math.max(CURRENT_POSITION_COUNT, settings.chunkBytes() / CHUNK_BYTES_PER_REQUESTED_CUSTOMER);
     }
 
     boolean isQueued(Digest digest) {
@@ -99,8 +107,8 @@ final class CopyReceiver {
     }
 
     void request(Digest digest, long minSequence, RemoteReplica peer) {
-        if (pendingCopies.size() < MAX_QUEUED_CUSTOMERS) {
-            pendingCopies.putIfAbsent(digest, new PendingCopy(peer, minSequence));
+        if (pendingCopies.size() < MAX_QUEUED_REQUESTS * requestSize) {
+            pendingCopies.computeIfAbsent(digest, _ -> new PendingCopy(peer, minSequence, createPosition(digest)));
         }
     }
 
@@ -163,27 +171,28 @@ final class CopyReceiver {
         }
         CopyRequest.Builder request = CopyRequest.newBuilder().setSlot(slot);
         RemoteReplica peer = null;
+        int visitCount = 0;
         Iterator<Map.Entry<Digest, PendingCopy>> iterator =
                 pendingCopies.entrySet().iterator();
-        while (iterator.hasNext() && request.getCustomersCount() < MAX_REQUESTED_CUSTOMERS) {
+        while (iterator.hasNext() && request.getCustomersCount() < requestSize) {
             Map.Entry<Digest, PendingCopy> entry = iterator.next();
             Digest digest = entry.getKey();
             PendingCopy pending = entry.getValue();
-            long sequence = customers.getUselessSequence(digest);
-            if ((sequence >= pending.minSequence() && !customers.isDamaged(digest))
+            CustomerPosition position =
+                    visitCount++ < CURRENT_POSITION_COUNT ? createPosition(digest) : pending.position();
+            if ((position.getSequence() >= pending.minSequence() && !customers.isDamaged(digest))
                     || !pending.peer().isReachable()) {
                 iterator.remove();
             } else if (peer == null || peer.equals(pending.peer())) {
                 peer = pending.peer();
-                request.addCustomers(createPosition(digest, sequence))
+                request.addCustomers(position)
                         .setCheckExhaustion(request.getCheckExhaustion() || repair.isAdoptionPending(digest));
             }
         }
         if (peer != null) {
-            request.setRequestId(++requestId);
+            CopyRequest built = request.setRequestId(++requestId).build();
             answeredCount = 0;
-            inFlight =
-                    new InFlightRequest(peer, peer.getSession(), request.build(), decoderFactory.apply(task::wakeTask));
+            inFlight = new InFlightRequest(peer, peer.getSession(), built, decoderFactory.apply(built, task::wakeTask));
             replyTimer.start(clock.getNowMillis(), REQUEST_TIMEOUT_MILLIS);
             peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(inFlight.request()));
         }
@@ -223,7 +232,7 @@ final class CopyReceiver {
         if (sent == null || sent.session() != sent.peer().getSession()) {
             return false;
         }
-        if (sent.stream().hasDecodedChunk() && !mustWaitForDisk()) {
+        if (sent.stream().hasDecodedChunk() && !mustWaitForDisk(sent)) {
             boolean isOpen = importBatch(sent, sent.stream().takeDecodedChunk());
             sendAcknowledgement(sent.peer(), createAcknowledgement(sent).setClosed(!isOpen));
             if (!isOpen) {
@@ -233,13 +242,13 @@ final class CopyReceiver {
             }
         }
         sent.stream().continueDecoding();
-        return sent.stream().hasDecodedChunk() && !mustWaitForDisk();
+        return sent.stream().hasDecodedChunk() && !mustWaitForDisk(sent);
     }
 
-    private boolean mustWaitForDisk() {
+    private boolean mustWaitForDisk(InFlightRequest sent) {
         return workClass == WorkClass.CATCH_UP
                 ? health.isCheckpointLagging()
-                : importing != null && health.isBacklogged();
+                : (importing != null || CopyPriority.isMergeRequest(sent.request())) && health.isBacklogged();
     }
 
     /** Returns whether the stream continues. */
@@ -265,16 +274,17 @@ final class CopyReceiver {
         return answeredCount < sent.request().getCustomersCount();
     }
 
-    private CustomerPosition createPosition(Digest digest, long sequence) {
-        CustomerPosition position = Positions.create(digest, sequence);
-        DeltaBase base = customers.findDeltaBase(digest);
+    private CustomerPosition createPosition(Digest digest) {
+        CustomerPosition position = Positions.create(digest, customers.getUselessSequence(digest));
+        DeltaBase base = position.getSequence() == 0 ? null : customers.findDeltaBase(digest);
         return base == null ? position : position.toBuilder().setBase(base).build();
     }
 
     private boolean beginImport(Digest digest, CustomerPosition position, CustomerChunk chunk) {
         importStartMillis = clock.getRecentMillis();
         if (!chunk.getDelta()) {
-            counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() ? 1 : 0);
+            counters.count(Counter.EXTENT_COPIES_RECEIVED, chunk.getExtentBytes() > 0 ? 1 : 0);
+            counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() && chunk.getExtentBytes() == 0 ? 1 : 0);
             return partition.getApplier().beginImport(digest, chunk.getGeneration());
         }
         counters.count(Counter.DELTAS_RECEIVED);

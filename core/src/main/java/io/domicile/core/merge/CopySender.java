@@ -45,7 +45,7 @@ final class CopySender {
     private static final int WINDOW_CHUNKS = 8;
 
     /** Bounds a step whose customers have few records or none. */
-    private static final int MAX_BATCH_CUSTOMERS = 24;
+    private static final int MAX_BATCH_SCANS = 24;
 
     private record RetainedBatch(int firstCustomerIndex, long endChunkIndex) {}
 
@@ -59,6 +59,7 @@ final class CopySender {
     private final StreamSender<CopyReply> stream;
     private final LoopScheduler.Task task;
     private final ReadAhead readAhead;
+    private final ExtentReads extentReads;
     private final ArrayDeque<RetainedBatch> retainedBatches = new ArrayDeque<>();
     private long session;
     private long lastChunkMillis;
@@ -74,25 +75,19 @@ final class CopySender {
     private @Nullable Export openExport;
 
     /** {@code batch} is an empty buffer, which the sender uses only within a step. */
-    CopySender(
-            ShardSettings settings,
-            LocalClock clock,
-            Counters counters,
-            LoopScheduler scheduler,
-            Partition partition,
-            Customers customers,
-            RemoteReplica peer,
-            ProtoWriter batch) {
-        this.clock = clock;
-        this.counters = counters;
+    CopySender(MergeContext context, Partition partition, RemoteReplica peer, ProtoWriter batch) {
+        ShardSettings settings = context.settings();
+        clock = context.clock();
+        counters = context.counters();
+        customers = context.customers();
         this.partition = partition;
-        this.customers = customers;
         this.peer = peer;
         this.batch = batch;
         maxWindowBytes = (long) WINDOW_CHUNKS * settings.chunkBytes();
         stream = new StreamSender<>(clock, settings.chunkBytes(), maxWindowBytes);
-        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
+        task = context.scheduler().createTask(WorkClass.CATCH_UP, this::runStep);
         readAhead = new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), task::wakeTask);
+        extentReads = new ExtentReads(customers.getStore(), settings.chunkBytes(), task::wakeTask);
     }
 
     void receiveRequest(CopyRequest request) {
@@ -131,11 +126,11 @@ final class CopySender {
     /** Aborts the stream if its chunks may hold contents of the customer, which a new generation has erased. */
     void eraseCustomer(Digest digest) {
         CopyRequest request = activeRequest;
+        int firstIndex = retainedBatches.isEmpty()
+                ? nextCustomerIndex
+                : retainedBatches.element().firstCustomerIndex();
         if (request != null
-                && !retainedBatches.isEmpty()
-                && request.getCustomersList().stream()
-                        .limit(nextCustomerIndex + 1L)
-                        .skip(retainedBatches.peek().firstCustomerIndex())
+                && request.getCustomersList().subList(firstIndex, extentReads.getEndIndex()).stream()
                         .anyMatch(position -> position.getDigestLow() == digest.low())) {
             counters.count(Counter.COPY_STREAMS_ABORTED);
             closeStream();
@@ -164,6 +159,7 @@ final class CopySender {
         activeRequest = null;
         stream.discardChunks();
         retainedBatches.clear();
+        extentReads.closeReads();
         task.cancelTask();
         closeExport();
     }
@@ -182,13 +178,16 @@ final class CopySender {
         if (isPaused()) {
             return false;
         }
-        if (!stream.hasDueChunk() && mayReadBatch(request)) {
+        if (extentReads.mayStartRead(request)) {
+            extentReads.startRead(request);
+        }
+        if (!stream.hasDueChunk() && mayReadBatch()) {
             if (!readAhead.isBatchLoaded(byteCount -> tryReads(request, byteCount))) {
                 return false;
             }
             readBatch(request);
         }
-        lastChunkMillis = clock.getRecentMillis();
+        lastChunkMillis = stream.hasDueChunk() ? clock.getRecentMillis() : lastChunkMillis;
         counters.count(Counter.COPY_CHUNKS_REPEATED, stream.sendDueChunk((reply, _) -> sendReply(reply)) ? 1 : 0);
         return hasWork(request);
     }
@@ -206,15 +205,15 @@ final class CopySender {
     }
 
     private boolean hasWork(CopyRequest request) {
-        return stream.hasDueChunk() || mayReadBatch(request);
+        return stream.hasDueChunk() || mayReadBatch() || extentReads.mayStartRead(request);
     }
 
     /** Changed keys are read ahead of the window, so that the copy overtakes a busy writer. */
-    private boolean mayReadBatch(CopyRequest request) {
+    private boolean mayReadBatch() {
         if (isSendingChangedKeys()) {
             return stream.getUnacknowledgedBytes() < 2 * maxWindowBytes;
         }
-        return nextCustomerIndex < request.getCustomersCount() && stream.hasRoom();
+        return extentReads.isReady(nextCustomerIndex) && stream.hasRoom();
     }
 
     private void readBatch(CopyRequest request) {
@@ -222,15 +221,24 @@ final class CopySender {
         lastScanChunkIndex = isSendingChangedKeys() ? lastScanChunkIndex : stream.getNextIndex();
         List<CustomerChunk> chunks = new ArrayList<>();
         Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
+        int metadataBytes = 0;
+        int scanCount = 0;
         do {
             CustomerPosition position = request.getCustomers(nextCustomerIndex);
-            CustomerChunk.Builder chunk = readChunkOrDamage(position);
-            chunks.add(chunk.setExhausted(request.getCheckExhaustion() && isExhausted(position, uncommitted))
-                    .build());
+            CustomerChunk chunk = readChunkOrDamage(position)
+                    .setExhausted(request.getCheckExhaustion() && isExhausted(position, uncommitted))
+                    .build();
+            chunks.add(chunk);
+            metadataBytes += chunk.getSerializedSize();
+            scanCount += chunk.getExtentBytes() == 0 ? 1 : 0;
         } while (openExport == null
-                && ++nextCustomerIndex < request.getCustomersCount()
-                && batch.getLength() < stream.getBatchBytes()
-                && chunks.size() < MAX_BATCH_CUSTOMERS);
+                && extentReads.isReady(++nextCustomerIndex)
+                && batch.getLength() + metadataBytes < stream.getBatchBytes()
+                && scanCount < MAX_BATCH_SCANS);
+        if (!extentReads.isReady(nextCustomerIndex)) {
+            extentReads.closeOldestRead();
+            readAhead.resetPosition();
+        }
         stream.addBatch(
                 batch.getSlice(),
                 data -> CopyReply.newBuilder()
@@ -247,8 +255,11 @@ final class CopySender {
     private void tryReads(CopyRequest request, long byteCount) {
         long remainingBytes = openExport == null ? byteCount : byteCount - openExport.tryScan(byteCount);
         for (int index = nextCustomerIndex + (openExport == null ? 0 : 1);
-                index < request.getCustomersCount() && remainingBytes > 0;
+                extentReads.isReady(index) && remainingBytes > 0;
                 index++) {
+            if (extentReads.mayHaveExtents(index)) {
+                continue;
+            }
             CustomerPosition position = request.getCustomers(index);
             Export.Base base = findBase(position);
             remainingBytes -= customers.tryScan(
@@ -300,6 +311,13 @@ final class CopySender {
         CustomerHeader header = customers.getHeader(digest);
         counters.count(Counter.COPIES_CONTINUED, openExport != null ? 1 : 0);
         if (openExport == null && header.getSequence() > position.getSequence()) {
+            int extentBytes = extentReads.tryWriteRecords(nextCustomerIndex, batch);
+            if (extentBytes > 0) {
+                return CustomerChunk.newBuilder()
+                        .setGeneration(header.getGeneration())
+                        .setExtentBytes(extentBytes)
+                        .setHeader(header);
+            }
             openExport = customers.openExport(digest, findBase(position));
         }
         Export export = openExport;

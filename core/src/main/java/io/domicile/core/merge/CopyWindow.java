@@ -1,16 +1,10 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
-import io.domicile.core.runtime.Counters;
-import io.domicile.core.runtime.LoopScheduler;
-import io.domicile.core.runtime.ShardHealth;
-import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyReply;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -22,20 +16,9 @@ final class CopyWindow {
 
     private final List<CopyReceiver> receivers;
 
-    CopyWindow(
-            LocalClock clock,
-            Counters counters,
-            ShardHealth health,
-            LoopScheduler scheduler,
-            Partition partition,
-            Customers customers,
-            Repair repair,
-            Function<Runnable, BatchDecoder> decoderFactory) {
-
-        receivers = IntStream.range(0, SLOT_COUNT)
-                .mapToObj(slot -> new CopyReceiver(
-                        clock, counters, health, scheduler, partition, customers, repair, decoderFactory, slot))
-                .toList();
+    /** {@code receiverFactory} takes the index of a slot. */
+    CopyWindow(IntFunction<CopyReceiver> receiverFactory) {
+        receivers = IntStream.range(0, SLOT_COUNT).mapToObj(receiverFactory).toList();
     }
 
     static int selectSlot(Digest digest) {

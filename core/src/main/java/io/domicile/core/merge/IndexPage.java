@@ -15,6 +15,9 @@ import java.util.List;
  * of buckets, so a merge lists few of the customers that have not changed.
  */
 final class IndexPage {
+    /** A changed customer adds its whole bucket to a reply, and every bucket adds 8 bytes to a request. */
+    static final int CUSTOMERS_PER_BUCKET = 8;
+
     private static final int CHUNK_BYTES_PER_CUSTOMER = 128;
     private static final int SLICE_CUSTOMER_COUNT = 256;
 

@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 
 /** Lists a partition's customers for the merge of a peer whose disk is a holder. */
 final class ListResponder {
-    private static final int MAX_REPLY_CUSTOMER_COUNT = 1024;
+    private record ListingKey(RemoteReplica peer, Digest firstDigest) {}
 
     private record Listing(long session, ListRequest request, ListReply.Builder reply, IndexPage page) {}
 
@@ -28,14 +28,14 @@ final class ListResponder {
     private final RecordStore store;
     private final LoopScheduler.Task task;
 
-    /** Each peer's latest request. */
-    private final LinkedHashMap<RemoteReplica, Listing> listings = new LinkedHashMap<>();
+    /** The latest request for each range. */
+    private final LinkedHashMap<ListingKey, Listing> listings = new LinkedHashMap<>();
 
-    ListResponder(LocalShard localShard, ShardSettings settings, LoopScheduler scheduler, RecordStore store) {
-        this.localShard = localShard;
-        this.settings = settings;
-        this.store = store;
-        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
+    ListResponder(MergeContext context) {
+        localShard = context.localShard();
+        settings = context.settings();
+        store = context.customers().getStore();
+        task = context.scheduler().createTask(WorkClass.CATCH_UP, this::runStep);
     }
 
     void receiveRequest(Partition partition, RemoteReplica peer, ListRequest request) {
@@ -68,20 +68,20 @@ final class ListResponder {
             return;
         }
         IndexPage page = new IndexPage(store, first, last, 2 * IndexPage.computeRequestSize(settings));
-        listings.put(peer, new Listing(peer.getSession(), request, reply, page));
+        listings.put(new ListingKey(peer, first), new Listing(peer.getSession(), request, reply, page));
         task.setWorkClass(CopyPriority.selectMergeClass(partition, peer));
         task.wakeTask();
     }
 
     void removePartition(Partition partition) {
-        listings.keySet().removeIf(peer -> peer.partition() == partition.getIndex());
+        listings.keySet().removeIf(key -> key.peer().partition() == partition.getIndex());
     }
 
     private boolean runStep() {
         var oldest = listings.firstEntry();
         if (oldest != null && !oldest.getValue().page.readSlice()) {
-            RemoteReplica peer = oldest.getKey();
-            listings.remove(peer);
+            RemoteReplica peer = oldest.getKey().peer();
+            listings.remove(oldest.getKey());
             if (peer.getSession() == oldest.getValue().session) {
                 peer.sendBulk(PeerMessage.newBuilder().setListReply(completeReply(oldest.getValue())));
             }
@@ -95,10 +95,7 @@ final class ListResponder {
         for (IndexEntry entry : listing.page.getEntries()) {
             int bucket = bucketCount == 0 ? 0 : IndexPage.getBucket(entry, bucketCount);
             if (bucketCount == 0 || hashes.getLong(bucket) != listing.request.getBucketHashes(bucket)) {
-                if (listing.reply.getCustomersCount() == MAX_REPLY_CUSTOMER_COUNT) {
-                    return listing.reply.setHasMore(true);
-                }
-                listing.reply.addCustomers(Positions.create(entry.digest(), entry.sequence()));
+                ListedCustomers.addEntry(listing.reply, entry);
             }
         }
         return listing.reply.setHasMore(!listing.page.coversRange());

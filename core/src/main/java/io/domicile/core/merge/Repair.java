@@ -58,20 +58,13 @@ final class Repair {
     private final Map<Digest, Adoption> adoptions = new LinkedHashMap<>();
     private Digest nextDigest = Digest.MIN;
 
-    Repair(
-            LocalShard localShard,
-            LocalClock clock,
-            Counters counters,
-            Incarnations incarnations,
-            Partitions partitions,
-            Customers customers,
-            Checkpointer checkpointer) {
-        this.localShard = localShard;
-        this.clock = clock;
-        this.counters = counters;
+    Repair(MergeContext context, Incarnations incarnations, Partitions partitions, Checkpointer checkpointer) {
+        localShard = context.localShard();
+        clock = context.clock();
+        counters = context.counters();
+        customers = context.customers();
         this.incarnations = incarnations;
         this.partitions = partitions;
-        this.customers = customers;
         this.checkpointer = checkpointer;
     }
 

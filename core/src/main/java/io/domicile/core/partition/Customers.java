@@ -49,6 +49,7 @@ public final class Customers {
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
+    private final HeaderView sequenceHeader = new HeaderView();
     private long retainedBytes;
     private boolean hasNewRepair;
 
@@ -131,6 +132,11 @@ public final class Customers {
         }
     }
 
+    /** Returns the sequence number of {@link #getHeader}. */
+    public long getSequence(Digest digest) {
+        return store.readHeader(digest.high(), digest.low(), sequenceHeader) ? sequenceHeader.getSequence() : 0;
+    }
+
     /** Reads about {@code maxBytes} of records from {@code fromKey} on as a trial, and returns their size. */
     public long tryScan(Digest digest, ByteString fromKey, long minVersion, long maxBytes) {
         return store.scanSlice(digest, fromKey, minVersion, maxBytes, _ -> true).scannedBytes();
@@ -173,7 +179,7 @@ public final class Customers {
     /** Returns the highest sequence number of a copy that this replica would not install. */
     public long getUselessSequence(Digest digest) {
         Damage damage = findDamage(digest);
-        return damage == null ? getHeader(digest).getSequence() : damage.getBaseSequence() - 1;
+        return damage == null ? getSequence(digest) : damage.getBaseSequence() - 1;
     }
 
     /** Counts those that the repair has noticed, which leaves out any of a partition that has left this shard. */

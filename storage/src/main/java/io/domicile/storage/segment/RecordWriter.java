@@ -22,8 +22,10 @@ import io.domicile.storage.segment.index.DeletedRanges;
 import io.domicile.storage.segment.index.DigestRange;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.index.PendingErasures;
+import io.domicile.storage.segment.job.ImportWriter;
 import io.domicile.storage.segment.job.Pipeline;
 import io.domicile.storage.segment.job.Spiller;
+import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies changes, imports and removals on the shard's thread. {@link RecordStore} specifies the methods. */
 final class RecordWriter {
-    private record SortedMemtable(Memtable memtable) implements RecordStore.SortedMutations {}
+    private record SortedMemtable(@Nullable ExtentImage image, Memtable memtable)
+            implements RecordStore.SortedMutations {}
 
     private final CustomerIndex index;
     private final HeaderCache headerCache;
@@ -44,7 +47,9 @@ final class RecordWriter {
     private final RecordCache cache;
     private final DeletedRanges deletedRanges;
     private final Spiller spiller;
+    private final ImportWriter importWriter;
     private final Pipeline pipeline;
+    private final int pageBytes;
     private final int spillBytes;
 
     RecordWriter(
@@ -52,6 +57,7 @@ final class RecordWriter {
             RecordCache cache,
             DeletedRanges deletedRanges,
             Spiller spiller,
+            ImportWriter importWriter,
             Pipeline pipeline) {
         index = recovered.storage().index();
         headerCache = recovered.headerCache();
@@ -59,9 +65,11 @@ final class RecordWriter {
         damage = recovered.damage();
         erasures = recovered.storage().erasures();
         spillBytes = recovered.storage().settings().stepBytes();
+        pageBytes = recovered.storage().settings().getPageBytes();
         this.cache = cache;
         this.deletedRanges = deletedRanges;
         this.spiller = spiller;
+        this.importWriter = importWriter;
         this.pipeline = pipeline;
     }
 
@@ -83,13 +91,23 @@ final class RecordWriter {
     }
 
     RecordStore.SortedMutations sortMutations(Slice mutations) {
+        return new SortedMemtable(null, createMemtable(mutations));
+    }
+
+    RecordStore.@Nullable SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations) {
+        return ExtentImage.isIntact(extents, digest)
+                ? new SortedMemtable(new ExtentImage(extents, pageBytes), createMemtable(mutations))
+                : null;
+    }
+
+    private Memtable createMemtable(Slice mutations) {
         ChangeView change = new ChangeView().wrap(mutations);
         EncodedRecord.checkSizes(change);
         Memtable memtable = buffer.createMemtable();
         for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
             memtable.putRecord(each);
         }
-        return new SortedMemtable(memtable);
+        return memtable;
     }
 
     Import beginImport(Digest digest, int generation) {
@@ -173,6 +191,9 @@ final class RecordWriter {
     /** The byte fields of a move may share the array of the message that held them, which has contents too. */
     private static HeaderView copyHeader(CustomerHeader header) {
         HeaderView copy = new HeaderView();
+        if (header.getPlacement().getMovesCount() == 0 && !header.getPlacement().hasCreation()) {
+            return copy.copyFrom(header);
+        }
         copy.mergeFields(new ProtoReader().wrap(new Slice().wrap(header.toByteArray())));
         return copy;
     }
@@ -211,9 +232,13 @@ final class RecordWriter {
         @Override
         public void add(RecordStore.SortedMutations mutations) {
             Changes open = getOpenChanges();
-            buffer.addMutations(open, ((SortedMemtable) mutations).memtable());
+            SortedMemtable sorted = (SortedMemtable) mutations;
+            if (sorted.image != null) {
+                buffer.addImage(open, sorted.image);
+            }
+            buffer.addMutations(open, sorted.memtable);
             hasUnversionedRecord |= open.memtable.hasUnversionedRecord();
-            if (open.memtable.getMemoryBytes() >= spillBytes) {
+            if (open.image == null && open.memtable.getMemoryBytes() >= spillBytes) {
                 spiller.queueSpill(open);
                 pipeline.startNextStep();
             }
@@ -224,13 +249,16 @@ final class RecordWriter {
             Changes installed = endImport();
             cache.eraseCustomer(installed.customer);
             replacePending(installed);
-            buffer.queueCustomer(installed.customer);
+            boolean startsJob = importWriter.queueCustomer(installed.customer);
             installed.installed = true;
             if (installed.cleared || hasUnversionedRecord) {
                 installed.deltaFloorSequence = header.getSequence();
             }
             setHeader(installed.customer, copyHeader(header));
             index.removePin(installed.customer);
+            if (startsJob) {
+                pipeline.startNextStep();
+            }
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.ExtentBatch;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.WorkQueue;
@@ -36,12 +37,14 @@ import io.domicile.storage.segment.job.CleaningPolicy;
 import io.domicile.storage.segment.job.CustomerEraser;
 import io.domicile.storage.segment.job.DeferredEraser;
 import io.domicile.storage.segment.job.Flusher;
+import io.domicile.storage.segment.job.ImportWriter;
 import io.domicile.storage.segment.job.Merger;
 import io.domicile.storage.segment.job.Pipeline;
 import io.domicile.storage.segment.job.SegmentVerifier;
 import io.domicile.storage.segment.job.SpareAllocator;
 import io.domicile.storage.segment.job.Spiller;
 import io.domicile.storage.segment.job.Storage;
+import io.domicile.storage.segment.read.ExtentExporter;
 import io.domicile.storage.segment.read.Loader;
 import io.domicile.storage.segment.read.Prefetcher;
 import io.domicile.storage.segment.read.ReadAhead;
@@ -78,10 +81,12 @@ public final class SegmentStore implements RecordStore {
     private final RecordCache cache;
     private final Prefetcher prefetcher;
     private final ReadAhead readAhead;
+    private final ExtentExporter exporter;
     private final RecordReader reader;
     private final RecordWriter writer;
     private final ChangeBuffer buffer;
     private final Spiller spiller;
+    private final ImportWriter importWriter;
     private final CleaningPolicy cleaningPolicy;
     private final CheckpointJob checkpointer;
     private final CheckpointJob purger;
@@ -111,6 +116,7 @@ public final class SegmentStore implements RecordStore {
         Cleaner cleaner = new Cleaner(storage, cleaningPolicy, damage, flusher, merger, scheduler);
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
+        importWriter = new ImportWriter(storage, flusher, cleaner);
         deferredEraser = new DeferredEraser(storage);
         spareAllocator = new SpareAllocator(storage, index);
         pipeline = new Pipeline(
@@ -121,6 +127,7 @@ public final class SegmentStore implements RecordStore {
                 List.of(
                         cleaner,
                         spiller,
+                        importWriter,
                         checkpointer,
                         cleaner,
                         purger,
@@ -135,6 +142,7 @@ public final class SegmentStore implements RecordStore {
         DeletedRanges deletedRanges = new DeletedRanges();
         readAhead =
                 new ReadAhead(storage.settings(), disk.openQueue("read-ahead"), storage.files(), cache, buffer, index);
+        exporter = new ExtentExporter(disk.openQueue("export"), storage.files(), index, buffer);
         reader = new RecordReader(
                 index,
                 headerCache,
@@ -146,7 +154,7 @@ public final class SegmentStore implements RecordStore {
                 storage.salvageReader(),
                 new Loader(disk, storage.files(), storage.shardReader().getSource()),
                 readAhead);
-        writer = new RecordWriter(recovered, cache, deletedRanges, spiller, pipeline);
+        writer = new RecordWriter(recovered, cache, deletedRanges, spiller, importWriter, pipeline);
     }
 
     /**
@@ -319,6 +327,16 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public ExtentBatch createExtentBatch() {
+        return exporter.createBatch();
+    }
+
+    @Override
+    public @Nullable SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations) {
+        return writer.verifyExtents(digest, extents, mutations);
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return writer.beginImport(digest, generation);
     }
@@ -393,10 +411,12 @@ public final class SegmentStore implements RecordStore {
         ChangeBuffer.Mark mark = buffer.createMark();
         boolean clearsDamage = damageCleared;
         long removalCount = unsavedRemovals.getAddedCount();
-        return onDurable -> startCheckpoint(mark, removalCount, clearsDamage, onDurable);
+        long importCount = importWriter.getQueuedCount();
+        return onDurable -> startCheckpoint(mark, removalCount, importCount, clearsDamage, onDurable);
     }
 
-    private void startCheckpoint(ChangeBuffer.Mark mark, long removalCount, boolean clearsDamage, Runnable onDurable) {
+    private void startCheckpoint(
+            ChangeBuffer.Mark mark, long removalCount, long importCount, boolean clearsDamage, Runnable onDurable) {
         if (checkpointer.isInProgress()) {
             throw new IllegalStateException("A checkpoint is already in progress");
         }
@@ -404,8 +424,10 @@ public final class SegmentStore implements RecordStore {
         UnsavedRemovals.Batch removals = unsavedRemovals.takeRemovals(removalCount);
         startRequest(
                 checkpointer,
-                removals.customerCount() + buffer.countChangedCustomers(mark),
-                drainCustomers(new DigestCursor(index, removals.ranges()), mark),
+                removals.customerCount()
+                        + importWriter.countCustomers(importCount)
+                        + buffer.countChangedCustomers(mark),
+                drainCustomers(new DigestCursor(index, removals.ranges()), importCount, mark),
                 null,
                 clearsDamage ? damageMarker::remove : () -> {},
                 () -> {
@@ -433,7 +455,7 @@ public final class SegmentStore implements RecordStore {
                 eraser,
                 eraser,
                 () -> {},
-                () -> readAhead.runAfterBatches(() -> {
+                () -> runAfterBackgroundReads(() -> {
                     purge.onErased().run();
                     deferredEraser.addPurge(eraser.getDeferredErasures(), headId, onPartlyErased, onErased);
                     pipeline.startNextStep();
@@ -535,6 +557,7 @@ public final class SegmentStore implements RecordStore {
         pipeline.close();
         reader.close();
         readAhead.close();
+        exporter.close();
         cache.close();
         index.close();
         storage.files().close();
@@ -545,20 +568,29 @@ public final class SegmentStore implements RecordStore {
     }
 
     /** Returns the customers of a checkpoint. Removals come first, because they make other changes obsolete. */
-    private CustomerCursor drainCustomers(Iterator<Digest> removedDigests, ChangeBuffer.Mark mark) {
+    private CustomerCursor drainCustomers(Iterator<Digest> removedDigests, long importCount, ChangeBuffer.Mark mark) {
         return new CustomerCursor() {
             @Override
             public boolean hasNext() {
-                return removedDigests.hasNext() || buffer.countChangedCustomers(mark) > 0;
+                return removedDigests.hasNext()
+                        || importWriter.countCustomers(importCount) > 0
+                        || buffer.countChangedCustomers(mark) > 0;
             }
 
             @Override
             public Customer loadNext() {
-                return removedDigests.hasNext()
-                        ? writer.loadForFlush(removedDigests.next())
+                if (removedDigests.hasNext()) {
+                    return writer.loadForFlush(removedDigests.next());
+                }
+                return importWriter.countCustomers(importCount) > 0
+                        ? importWriter.takeCustomer()
                         : buffer.takeChangedCustomer(mark);
             }
         };
+    }
+
+    private void runAfterBackgroundReads(Runnable action) {
+        readAhead.runAfterBatches(() -> exporter.runAfterReads(action));
     }
 
     private void startRequest(

@@ -11,6 +11,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.ExtentBatch;
 import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.List;
@@ -57,6 +58,16 @@ record ObservedStore(
     @Override
     public SortedMutations sortMutations(Slice mutations) {
         return delegate.sortMutations(mutations);
+    }
+
+    @Override
+    public ExtentBatch createExtentBatch() {
+        return delegate.createExtentBatch();
+    }
+
+    @Override
+    public SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations) {
+        return delegate.verifyExtents(digest, extents, mutations);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.memtable.ChangeSorter;
+import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.MergingCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -140,6 +141,16 @@ public final class ChangeBuffer {
         return copy;
     }
 
+    /** Sets the first part of an import that hides all earlier records. */
+    public void addImage(Changes changes, ExtentImage image) {
+        if (!changes.cleared || changes.hasSpilled() || !changes.memtable.isEmpty()) {
+            throw new IllegalStateException(
+                    "Extents of customer " + changes.customer.getDigest() + " follow other records");
+        }
+        changes.image = image;
+        dirtyBytes += image.getLengthBytes();
+    }
+
     /** Adds mutations to an import. */
     public void addMutations(Changes changes, Memtable mutations) {
         dirtyBytes -= changes.memtable.getMemoryBytes();
@@ -240,8 +251,9 @@ public final class ChangeBuffer {
 
     /** Returns the approximate size of the customer's pending records. */
     public static long estimatePendingBytes(Customer customer) {
+        Changes pending = customer.pending;
         return customer.getUnsortedBytes()
-                + (customer.pending == null ? 0 : customer.pending.memtable.getEncodedBytes());
+                + (pending == null ? 0 : pending.memtable.getEncodedBytes() + pending.getImageBytes());
     }
 
     /** Returns the approximate size of the descriptor that a checkpoint writes for the customer. */

@@ -3,6 +3,7 @@ package io.domicile.storage.segment.index;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Runs;
+import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
@@ -39,6 +40,12 @@ public final class Changes {
     /** The parts of an import that have been written out. They pin their segments. */
     public long[] spilledExtents = Runs.EMPTY;
 
+    /** The oldest part of an import that has arrived as extents. Such an import never spills. */
+    public @Nullable ExtentImage image;
+
+    /** The records of {@link #image}, once a read has needed them. */
+    private @Nullable Memtable imageRecords;
+
     /** The greatest key of the newest spilled run, which a spill of greater keys extends. */
     public byte @Nullable [] lastSpilledKey;
 
@@ -61,13 +68,17 @@ public final class Changes {
 
     /** Returns the approximate size of the records in memory. */
     public long estimateEncodedBytes() {
-        return unsorted == null ? memtable.getEncodedBytes() : unsorted.older.getEncodedBytes() + unsorted.byteCount;
+        return getImageBytes()
+                + (unsorted == null
+                        ? memtable.getEncodedBytes()
+                        : unsorted.older.getEncodedBytes() + unsorted.byteCount);
     }
 
     /** Returns the size that frozen changes add to {@link ChangeBuffer#getDirtyBytes}. */
     public long getDirtyBytes() {
         return ChangeBuffer.CHANGES_OVERHEAD_BYTES
                 + placementBytes
+                + getImageBytes()
                 + (unsorted == null ? memtable.getMemoryBytes() : unsorted.older.getMemoryBytes() + unsorted.byteCount);
     }
 
@@ -75,6 +86,9 @@ public final class Changes {
         EncodedRecord record = memtable.findRecord(key);
         if (record == null && spillingMemtable != null) {
             record = spillingMemtable.findRecord(key);
+        }
+        if (record == null && image != null) {
+            record = getImageRecords(image).findRecord(key);
         }
         return record != null ? record : reader.findRecord(spilledExtents, 0, spilledExtents.length, key, needsValue);
     }
@@ -84,11 +98,30 @@ public final class Changes {
         if (spillingMemtable != null) {
             cursor.addMemtable(spillingMemtable);
         }
+        if (image != null) {
+            cursor.addMemtable(getImageRecords(image));
+        }
         cursor.addRuns(spilledExtents, 0, spilledExtents.length);
     }
 
-    /** Returns whether some of the records have left {@link #memtable}. */
+    /** Returns whether some of the records are outside {@link #memtable}. */
     public boolean hasSpilled() {
-        return spillingMemtable != null || spilledExtents.length > 0;
+        return spillingMemtable != null || spilledExtents.length > 0 || image != null;
+    }
+
+    public int getImageBytes() {
+        return image == null ? 0 : image.getLengthBytes();
+    }
+
+    public void dropImage() {
+        image = null;
+        imageRecords = null;
+    }
+
+    private Memtable getImageRecords(ExtentImage source) {
+        if (imageRecords == null) {
+            imageRecords = source.decodeRecords();
+        }
+        return imageRecords;
     }
 }

@@ -17,10 +17,12 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerCursor;
 import io.domicile.storage.segment.index.DamageTracker;
 import io.domicile.storage.segment.index.HeaderCache;
+import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
 import io.domicile.storage.segment.run.RunWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -191,6 +193,10 @@ public final class Flusher {
         Digest digest = customer.getDigest();
         HeaderView header = changes.header;
         Memtable memtable = buffer.sortFrozen(changes);
+        // Like a run, an image is merged with newer records that reach half of its size.
+        if (changes.image != null && changes.getImageBytes() > 2 * memtable.getEncodedBytes()) {
+            extents = appendImage(digest, changes.generation, changes.image);
+        }
         if (header != null && !memtable.isEmpty()) {
             NewRun run = writeRun(changes, memtable, header, extents, shadowedBytes, reader);
             int firstIndex = run.firstIndex;
@@ -224,6 +230,18 @@ public final class Flusher {
                 replaced);
     }
 
+    private long[] appendImage(Digest digest, int generation, ExtentImage image) {
+        LongArrayList addresses = new LongArrayList(1);
+        image.visitExtents((bytes, offset, lengthBytes, startsRun) -> addresses.add(storage.log()
+                .appendExtent(
+                        digest,
+                        generation,
+                        lengthBytes,
+                        startsRun,
+                        (target, targetOffset) -> System.arraycopy(bytes, offset, target, targetOffset, lengthBytes))));
+        return addresses.toLongArray();
+    }
+
     private static boolean defersMerge(@Nullable HeaderView header, long[] extents) {
         return header != null
                 && header.getPlacement().getResidence() == Residence.RESIDENCE_STAGING
@@ -242,7 +260,8 @@ public final class Flusher {
         try {
             long shadowedBytes = oldShadowedBytes;
             int firstIndex = extents.length;
-            if (!changes.damaged && extents.length > 0) {
+            // The extents of an image are not readable before the end of the step.
+            if (!changes.damaged && changes.image == null && extents.length > 0) {
                 shadowedBytes += measureShadowedBytes(memtable, extents, reader);
                 firstIndex = MergePolicy.selectFirstExtent(
                         storage.settings(),
@@ -254,6 +273,9 @@ public final class Flusher {
             }
             MergingCursor cursor = new MergingCursor(reader, MergingCursor.MIN_KEY, false);
             cursor.addMemtable(memtable);
+            if (changes.image != null && extents.length == 0) {
+                cursor.addMemtable(changes.image.decodeRecords());
+            }
             cursor.addRuns(extents, firstIndex, extents.length);
             RunWriter.Target target = new RunWriter.Target(
                     changes.customer.getDigest(),

@@ -36,7 +36,8 @@ public final class Spiller implements Job {
     /** Drops changes that will never be flushed. */
     public void abandonChanges(Changes changes) {
         changes.abandoned = true;
-        buffer.releaseBytes(changes.memtable.getMemoryBytes());
+        buffer.releaseBytes(changes.memtable.getMemoryBytes() + changes.getImageBytes());
+        changes.dropImage();
         changes.memtable = buffer.createMemtable();
         if (changes.hasSpilled()) {
             queueSpill(changes);

@@ -66,7 +66,7 @@ public final class ExtentSource {
     }
 
     /** Fills {@code target} from {@code offset} of the extent at {@code address}, and returns it. */
-    Slice readBytes(long address, int offset, Slice target) {
+    public Slice readBytes(long address, int offset, Slice target) {
         int lengthBytes = target.getLength();
         DiskFile file = files.getFile(Address.getSlot(address));
         long fileOffset = Address.getOffset(address) + (long) offset;

@@ -1,0 +1,100 @@
+package io.domicile.storage.segment.job;
+
+import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.index.Changes;
+import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes installed imports without waiting for a checkpoint, which then only has to commit them. So a copy of many customers
+ * overlaps its writes, and few of them are in the heap at once.
+ */
+public final class ImportWriter implements Job {
+    /** The store's thread is idle for a cycle of the shard between two steps, so a step has several batches. */
+    private static final int BATCHES_PER_STEP = 4;
+
+    private final Storage storage;
+    private final Flusher flusher;
+    private final Cleaner cleaner;
+
+    /** They are pinned. A purge may have written their changes since. */
+    private final Queue<Customer> customers = new ArrayDeque<>();
+
+    private long takenCount;
+
+    public ImportWriter(Storage storage, Flusher flusher, Cleaner cleaner) {
+        this.storage = storage;
+        this.flusher = flusher;
+        this.cleaner = cleaner;
+    }
+
+    /** Returns whether the job had no work before. */
+    public boolean queueCustomer(Customer customer) {
+        customer.addPin();
+        customers.add(customer);
+        return customers.size() == 1;
+    }
+
+    /** Returns how many customers have ever been queued. */
+    public long getQueuedCount() {
+        return takenCount + customers.size();
+    }
+
+    /** Counts the waiting customers among the first {@code queuedCount}. */
+    public int countCustomers(long queuedCount) {
+        return (int) Math.max(0, queuedCount - takenCount);
+    }
+
+    /** Removes the first customer, whom the caller flushes. */
+    public Customer takeCustomer() {
+        Customer customer = customers.remove();
+        takenCount++;
+        storage.index().removePin(customer);
+        return customer;
+    }
+
+    @Override
+    public BackgroundWork getKind() {
+        return BackgroundWork.IMPORT;
+    }
+
+    @Override
+    public @Nullable Step planStep(int stepBytes) {
+        if (customers.isEmpty()) {
+            return null;
+        }
+        CustomerCursor cursor = new FittingCustomers();
+        if (!cursor.hasNext()) {
+            return null;
+        }
+        List<Changes> changes = new ArrayList<>();
+        for (int count = 0; count < BATCHES_PER_STEP; count++) {
+            changes.addAll(flusher.freezeChanges(cursor, stepBytes));
+        }
+        return () -> flusher.writeChanges(changes);
+    }
+
+    /** The customers up to the first one with whom the step would take the space of purges or of the cleaner. */
+    private final class FittingCustomers implements CustomerCursor {
+        private long plannedBytes = cleaner.getRemainingBytes();
+        private long nextBytes;
+
+        @Override
+        public boolean hasNext() {
+            Customer next = customers.peek();
+            nextBytes = next == null ? 0 : flusher.estimateOutputBytes(next);
+            return next != null && storage.canAppendBesidePurges(plannedBytes + nextBytes);
+        }
+
+        @Override
+        public Customer loadNext() {
+            plannedBytes += nextBytes;
+            return takeCustomer();
+        }
+    }
+}
