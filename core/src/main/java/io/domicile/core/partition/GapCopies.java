@@ -35,6 +35,6 @@ final class GapCopies {
         long beforeMillis = nowMillis - (isCatchingUp ? CATCH_UP_COPY_DELAY_MILLIS : COPY_DELAY_MILLIS);
 
         // A scrubbed change waits for a tombstone, which is small to copy and may be at the end of a long backlog.
-        heldChanges.forEachGap(beforeMillis, nowMillis - COPY_DELAY_MILLIS, visitor);
+        heldChanges.visitNextGaps(beforeMillis, nowMillis - COPY_DELAY_MILLIS, visitor);
     }
 }

@@ -5,7 +5,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
@@ -39,6 +38,8 @@ final class HeldChanges {
     /** About the memory of a change without contents. */
     private static final int MIN_CHANGE_BYTES = 256;
 
+    private static final int STEP_CUSTOMER_COUNT = 256;
+
     /** A recovery logs a sequence number in several logs. A change that can be applied precedes its scrubbed twins. */
     private static final Comparator<Held> ORDER = Comparator.<Held>comparingLong(
                     held -> held.change().getHeader().getSequence())
@@ -46,7 +47,7 @@ final class HeldChanges {
             .thenComparingInt(Held::home)
             .thenComparingLong(Held::index);
 
-    private final Map<Digest, TreeSet<Held>> changesBySequence = new LinkedHashMap<>();
+    private final TreeMap<Digest, TreeSet<Held>> changesBySequence = new TreeMap<>();
     private final List<TreeMap<Long, Held>> indexesByHome = List.of(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
 
     /** The changes that are not in {@link #indexesByHome}. See {@link DetachedChanges}. */
@@ -54,6 +55,7 @@ final class HeldChanges {
             new TreeSet<>(Comparator.comparing(Held::getDigest).thenComparing(ORDER));
 
     private final long[] detachedBytesByHome = new long[Topology.REGION_COUNT];
+    private Digest nextGapDigest = Digest.MIN;
 
     static Change createMarker(Digest digest, long sequence) {
         return Change.newBuilder()
@@ -145,18 +147,18 @@ final class HeldChanges {
 
     /**
      * Visits each customer held since {@code beforeMillis}, or by a scrubbed change since {@code scrubbedBeforeMillis},
-     * with the sequence number that would release it.
+     * with the sequence number that would release it. Of many customers, each call covers the next few.
      */
-    void forEachGap(long beforeMillis, long scrubbedBeforeMillis, ObjLongConsumer<Digest> visitor) {
-        changesBySequence.forEach((digest, changes) -> {
-            Held first = changes.first();
-            if (first.heldAtMillis() <= (first.change().getScrubbed() ? scrubbedBeforeMillis : beforeMillis)) {
-                visitor.accept(
-                        digest,
-                        first.change().getScrubbed()
-                                ? first.change().getHeader().getSequence()
-                                : first.getPreviousSequence());
+    void visitNextGaps(long beforeMillis, long scrubbedBeforeMillis, ObjLongConsumer<Digest> visitor) {
+        var customers = changesBySequence.tailMap(nextGapDigest).entrySet().iterator();
+        for (int count = 0; count < STEP_CUSTOMER_COUNT && customers.hasNext(); count++) {
+            var customer = customers.next();
+            Held first = customer.getValue().first();
+            boolean isScrubbed = first.change().getScrubbed();
+            if (first.heldAtMillis() <= (isScrubbed ? scrubbedBeforeMillis : beforeMillis)) {
+                visitor.accept(customer.getKey(), isScrubbed ? first.getSequence() : first.getPreviousSequence());
             }
-        });
+        }
+        nextGapDigest = customers.hasNext() ? customers.next().getKey() : Digest.MIN;
     }
 }

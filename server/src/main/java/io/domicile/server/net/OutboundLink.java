@@ -9,6 +9,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class OutboundLink {
     /** A dial that takes longer gets a second one beside it, since it may be stuck in a silent network. */
     static final int PARALLEL_DIAL_MILLIS = 1_000;
 
+    /** Bounds the handshakes that complete at once when a silent network heals. */
+    static final int MAX_DIAL_COUNT = 3;
+
     private static final int MIN_BACKOFF_MILLIS = 20;
     private static final int MAX_BACKOFF_MILLIS = 320;
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
@@ -61,6 +66,9 @@ final class OutboundLink {
     private final LinkCounters counters;
     private final ArrayDeque<QueuedFrame> queuedFrames = new ArrayDeque<>();
     private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
+    /** The dials in progress, oldest first. */
+    private final List<Future<Connection>> dials = new ArrayList<>();
+
     private @Nullable Connection connection;
     private @Nullable SendWindow window;
     private long acknowledgedCount;
@@ -163,6 +171,7 @@ final class OutboundLink {
     /** Discards the unsent frames. The link must not be used afterwards. */
     void close() {
         closed = true;
+        cancelDials();
         Connection closing = connection;
         connection = null;
         if (closing != null) {
@@ -194,11 +203,17 @@ final class OutboundLink {
         long parallelDialNanos = getNanosAfter(PARALLEL_DIAL_MILLIS);
         nextDialNanos = parallelDialNanos;
         counters.dials++;
+        if (dials.size() == MAX_DIAL_COUNT) {
+            // The oldest dial stays, because a busy node may need seconds for every handshake.
+            dials.remove(1).cancel(false);
+        }
         Future<Connection> attempt = dialer.dial(AcknowledgementListener::new);
+        dials.add(attempt);
         attempt.addListener(done -> {
+            dials.remove(attempt);
             if (attempt.isSuccess()) {
                 adoptConnection(attempt.getNow());
-            } else if (connection == null && !closed) {
+            } else if (connection == null && !closed && !attempt.isCancelled()) {
                 reportDown(String.valueOf(attempt.cause().getMessage()));
                 boolean isLatestAttempt = nextDialNanos == parallelDialNanos;
                 if (isLatestAttempt && getNanosAfter(backoffMillis) - nextDialNanos < 0) {
@@ -206,6 +221,12 @@ final class OutboundLink {
                 }
             }
         });
+    }
+
+    private void cancelDials() {
+        while (!dials.isEmpty()) {
+            dials.removeLast().cancel(false);
+        }
     }
 
     private void adoptConnection(Connection opened) {
@@ -222,6 +243,7 @@ final class OutboundLink {
             opened.setRecordAdmission(window::tryAdmitRecord);
         }
         connection = opened;
+        cancelDials();
         acknowledgedCount = 0;
         dropExpiredFrames();
         while (!queuedFrames.isEmpty()) {

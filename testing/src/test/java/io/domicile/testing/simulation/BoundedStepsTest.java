@@ -6,26 +6,17 @@ import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work of one step of a shard's loop does not grow with the number of customers or log entries. */
 class BoundedStepsTest {
-    private static final Pattern KNOWN_VIOLATIONS =
-            Pattern.compile("HeldChanges.forEachGap|during a recovery at PackedFields.readFields|at BlockPool\\.");
-
     @TempDir
     private Path workDirectory;
 
     @Test
-    @ExpectedToFail(value = "Some steps still exceed the limit", withExceptions = KnownBugException.class)
     void noStepVisitsAllCustomersOrEntries() throws IOException, ReflectiveOperationException {
-        String violations = runScenario(List.of(), Long.MAX_VALUE);
-        assertThat(violations.lines().filter(KNOWN_VIOLATIONS.asPredicate().negate()))
-                .isEmpty();
-        KnownBugException.throwIf(!violations.isEmpty(), violations);
+        assertThat(runScenario(List.of(), Long.MAX_VALUE)).isEmpty();
     }
 
     @Test

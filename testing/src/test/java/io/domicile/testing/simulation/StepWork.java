@@ -15,12 +15,12 @@ import java.util.stream.Stream;
  * from {@link StepInstrumentation} calls it. Each instrumented copy of the product has its own static state.
  */
 public final class StepWork {
-    static final int MAX_ELEMENT_COUNT = 4_000;
+    static final int MAX_ELEMENT_COUNT = 2_500;
 
     /** Copying this many bytes takes about as long as visiting an element. */
     private static final int BYTES_PER_ELEMENT = 256;
 
-    private static final int REPORTED_FRAME_COUNT = 8;
+    private static final int REPORTED_FRAME_COUNT = 16;
 
     private static final class Site {
         long stepNumber;

@@ -23,6 +23,9 @@ final class BlockPool {
     private final IntArrayList pages = new IntArrayList();
     private final IntArrayList freeBlocks = new IntArrayList();
 
+    /** The blocks at the end of the last page that were never allocated. They are not in {@link #freeBlocks}. */
+    private int unusedCount;
+
     BlockPool(PageMemory memory, int blockBytes, Relinker relinker) {
         this.memory = memory;
         this.blockBytes = blockBytes;
@@ -36,29 +39,32 @@ final class BlockPool {
 
     /** Returns the reference of a block with undefined bytes. No block moves. */
     int allocateBlock() {
-        if (freeBlocks.isEmpty()) {
-            pages.add(memory.allocatePage());
-            for (int index = blocksPerPage - 1; index >= 0; index--) {
-                freeBlocks.add(memory.getReference(pages.topInt(), index * blockBytes));
-            }
+        if (!freeBlocks.isEmpty()) {
+            return freeBlocks.popInt();
         }
-        return freeBlocks.popInt();
+        if (unusedCount == 0) {
+            pages.add(memory.allocatePage());
+            unusedCount = blocksPerPage;
+        }
+        return memory.getReference(pages.topInt(), (blocksPerPage - unusedCount--) * blockBytes);
     }
 
     /** Frees a block to which nothing refers. It may change the references of this pool's blocks, and every address. */
     void freeBlock(int reference) {
         freeBlocks.add(reference);
-        if (freeBlocks.size() >= 2 * blocksPerPage) {
+        if (freeBlocks.size() + unusedCount >= 2 * blocksPerPage) {
             freeLastPage();
         }
-        if (pages.size() == 1 && freeBlocks.size() == blocksPerPage) {
+        if (pages.size() == 1 && freeBlocks.size() + unusedCount == blocksPerPage) {
             freeLastPage();
         }
     }
 
     private void freeLastPage() {
         int page = pages.popInt();
-        BitSet freeIndexes = new BitSet(blocksPerPage);
+        int usedCount = blocksPerPage - unusedCount;
+        unusedCount = 0;
+        BitSet freeIndexes = new BitSet(usedCount);
         int keptCount = 0;
         for (int index = 0; index < freeBlocks.size(); index++) {
             int reference = freeBlocks.getInt(index);
@@ -69,10 +75,8 @@ final class BlockPool {
             }
         }
         freeBlocks.size(keptCount);
-        IntArrayList sources = new IntArrayList(blocksPerPage);
-        for (int index = freeIndexes.nextClearBit(0);
-                index < blocksPerPage;
-                index = freeIndexes.nextClearBit(index + 1)) {
+        IntArrayList sources = new IntArrayList(usedCount);
+        for (int index = freeIndexes.nextClearBit(0); index < usedCount; index = freeIndexes.nextClearBit(index + 1)) {
             sources.add(memory.getReference(page, index * blockBytes));
         }
         relinker.prefetchLinks(sources);
