@@ -18,6 +18,7 @@ final class IndexPage {
     /** A changed customer adds its whole bucket to a reply, and every bucket adds 8 bytes to a request. */
     static final int CUSTOMERS_PER_BUCKET = 8;
 
+    private static final int ENVELOPE_BYTES = 2 << 10;
     private static final int CHUNK_BYTES_PER_CUSTOMER = 128;
     private static final int SLICE_CUSTOMER_COUNT = 256;
 
@@ -37,7 +38,7 @@ final class IndexPage {
 
     /** Returns the number of its own customers that a merge covers with one request. */
     static int computeRequestSize(ShardSettings settings) {
-        return Math.max(2, settings.chunkBytes() / CHUNK_BYTES_PER_CUSTOMER);
+        return Math.max(1, (settings.chunkBytes() - ENVELOPE_BYTES) / CHUNK_BYTES_PER_CUSTOMER);
     }
 
     static int getBucket(IndexEntry entry, int bucketCount) {

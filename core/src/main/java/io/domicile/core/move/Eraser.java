@@ -149,7 +149,7 @@ final class Eraser {
                         clock.getNowMillis() - (purged.element().deadlineMillis - Limits.RESIDENCE_EXPIRY_MILLIS))) {
             signStatement(purged.remove());
         }
-        while (isDue(finished.peek(), nowMillis)) {
+        for (int count = 0; count < 2 * MAX_STATEMENTS_PER_TICK && isDue(finished.peek(), nowMillis); count++) {
             jobs.remove(finished.remove().request);
         }
     }

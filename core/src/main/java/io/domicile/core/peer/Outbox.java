@@ -2,6 +2,7 @@ package io.domicile.core.peer;
 
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.Lane;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -12,17 +13,28 @@ import java.util.function.Consumer;
 /** The next frame of one lane to one peer. Messages are encoded straight into it. */
 final class Outbox {
     /** A receiver decodes frames of up to 64 KiB in a reused array. */
-    private static final int FRAME_BYTES = 63 << 10;
+    private static final int MAX_FRAME_BYTES = 63 << 10;
+
+    private static final int MIN_FRAME_BYTES = 16 << 10;
 
     private final Counters counters;
     private final Network network;
+    private final int frameBytes;
     private final int nodeId;
     private final Lane lane;
     private final Consumer<ProtoWriter> envelopeWriter;
     private final ProtoWriter frame = new ProtoWriter();
 
     /** {@code envelopeWriter} adds the fields of a {@link PeerFrame} that name the sessions. */
-    Outbox(Counters counters, Network network, int nodeId, Lane lane, Consumer<ProtoWriter> envelopeWriter) {
+    Outbox(
+            ShardSettings settings,
+            Counters counters,
+            Network network,
+            int nodeId,
+            Lane lane,
+            Consumer<ProtoWriter> envelopeWriter) {
+        // The receiver handles a frame in one step.
+        frameBytes = Math.clamp(settings.chunkBytes(), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
         this.counters = counters;
         this.network = network;
         this.nodeId = nodeId;
@@ -32,7 +44,7 @@ final class Outbox {
 
     /** Returns the frame, to which the caller adds a message of about {@code sizeBytes}. A full one is sent first. */
     ProtoWriter reserveMessage(int sizeBytes) {
-        if (frame.getLength() + sizeBytes > FRAME_BYTES) {
+        if (frame.getLength() + sizeBytes > frameBytes) {
             flush();
         }
         counters.count(Counter.PEER_MESSAGES_SENT);

@@ -103,10 +103,10 @@ public final class Peer {
         this.nodeId = nodeId;
         diskRecord = new PeerDiskRecord(durability, nodeId);
         renewals = new Renewals(settings.supportMillis());
-        voteOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeEnvelope);
-        heartbeatOutbox = new Outbox(counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
-        replicationOutbox = new Outbox(counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
-        bulkOutbox = new Outbox(counters, network, nodeId, Lane.BULK, this::writeEnvelope);
+        voteOutbox = new Outbox(settings, counters, network, nodeId, Lane.HEARTBEAT, this::writeEnvelope);
+        heartbeatOutbox = new Outbox(settings, counters, network, nodeId, Lane.HEARTBEAT, this::writeSender);
+        replicationOutbox = new Outbox(settings, counters, network, nodeId, Lane.REPLICATION, this::writeEnvelope);
+        bulkOutbox = new Outbox(settings, counters, network, nodeId, Lane.BULK, this::writeEnvelope);
     }
 
     public int getNodeId() {

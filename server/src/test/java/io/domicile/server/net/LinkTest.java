@@ -200,6 +200,22 @@ class LinkTest implements Clock {
     }
 
     @Test
+    void keepsTheOldestAndTheNewestDialsUntilOneSucceeds() throws InterruptedException {
+        isNetworkSilent = true;
+        for (int count = 0; count < 8; count++) {
+            sendFrame("old");
+            advanceMillis(OutboundLink.PARALLEL_DIAL_MILLIS);
+        }
+        assertThat(dials).filteredOn(dial -> !dial.isDone()).containsExactly(dials.get(0), dials.get(6), dials.get(7));
+        isNetworkSilent = false;
+
+        sendFrame("new");
+
+        assertThat(receiver.takeFrame()).isEqualTo("peer 1 new");
+        assertThat(dials).allMatch(Future::isDone);
+    }
+
+    @Test
     void backsOffAfterAFailedDial() throws InterruptedException {
         isNetworkSilent = true;
         sendFrame("a");

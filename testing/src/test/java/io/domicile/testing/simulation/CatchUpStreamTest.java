@@ -32,7 +32,7 @@ class CatchUpStreamTest {
             SimulatedNode replica = startRebuild(script);
             SimulatedNetwork.Noise noise = new SimulatedNetwork.Noise(0.03, 0.1, 0.2, 30);
             script.cluster.network.addNoise(EU, noise);
-            script.waitUntil(() -> script.getCounter(replica, "customers_copied") > 0);
+            script.waitUntil(() -> replica.findShard(0).store.getHeader(script.customer.digest()) != null);
             script.cluster.network.removeNoise(EU, noise);
             script.waitUntilSettled();
 
@@ -103,9 +103,10 @@ class CatchUpStreamTest {
             SimulatedNode replica = rehomeDuringMerge(script, 4 * CHUNK_COUNT, VALUE, 100);
 
             assertThat(script.getCounter(replica, "customers_copied")).isZero();
-            assertThat((script.getCounter(replica, "entries_held") - script.getCounter(replica, "held_entries_dropped"))
-                            * CHUNK_BYTES)
-                    .isBetween(1L, 2 * SETTINGS.retainedLogBytes());
+            long heldCount = script.getCounter(replica, "entries_held");
+            assertThat(heldCount * CHUNK_BYTES).isGreaterThan(2 * SETTINGS.retainedLogBytes());
+            assertThat((heldCount - script.getCounter(replica, "held_entries_dropped")) * CHUNK_BYTES)
+                    .isBetween(0L, 2 * SETTINGS.retainedLogBytes());
             script.waitUntilSettled();
             script.runForMillis(1_000);
             assertThat(readValue(script, replica, "key")).isEqualTo(VALUE + 99);
