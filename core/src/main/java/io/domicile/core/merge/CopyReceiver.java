@@ -42,12 +42,13 @@ final class CopyReceiver {
     static final long MAX_STREAM_TIMEOUT_MILLIS = 10_000;
 
     private static final int CHUNK_BYTES_PER_REQUESTED_CUSTOMER = 64;
+    private static final int MIN_REQUEST_SIZE = 256;
 
     /** A merge fills about two. */
     private static final int MAX_QUEUED_REQUESTS = 3;
 
     /** A request reads this many positions again. An older position is as safe, but can get records that are no longer needed. */
-    private static final int CURRENT_POSITION_COUNT = 256;
+    private static final int CURRENT_POSITION_COUNT = 32;
 
     private record PendingCopy(RemoteReplica peer, long minSequence, CustomerPosition position) {}
 
@@ -99,7 +100,7 @@ final class CopyReceiver {
 
     /** Returns the most customers that a request has. By default, the stream of that many small ones outlasts a round trip. */
     static int computeRequestSize(ShardSettings settings) {
-        return Math.max(CURRENT_POSITION_COUNT, settings.chunkBytes() / CHUNK_BYTES_PER_REQUESTED_CUSTOMER);
+        return Math.max(MIN_REQUEST_SIZE, settings.chunkBytes() / CHUNK_BYTES_PER_REQUESTED_CUSTOMER);
     }
 
     boolean isQueued(Digest digest) {

@@ -48,7 +48,7 @@ final class Eraser {
     private static final int MAX_COPY_REQUESTS = 8;
     private static final long STATEMENT_RETENTION_MILLIS = 10_000;
     private static final int MAX_JOBS = 20_000;
-    private static final int MAX_STATEMENTS_PER_TICK = 64;
+    private static final int MAX_STATEMENTS_PER_TICK = 48;
 
     private static final class Job {
         final ErasureRequest request;
