@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * sequence number. It never replaces a customer by an older state, because this replica may be ahead in another log.
  */
 final class Merge {
-    private static final int STEP_CUSTOMER_COUNT = 128;
+    private static final int STEP_CUSTOMER_COUNT = 64;
 
     /** How long a merge waits for an unreachable peer while another replica could be its source. */
     private static final long SOURCE_TIMEOUT_MILLIS = 600;
@@ -184,13 +184,11 @@ final class Merge {
     private boolean runStep() {
         boolean mayRequest =
                 !context.health().isBacklogged() && context.health().hasCapacity();
-        boolean hasWork = missing.removeAnsweredCustomers(2 * STEP_CUSTOMER_COUNT);
-        hasWork |= missing.retryCustomers(STEP_CUSTOMER_COUNT, mayRequest);
-        if (mayRequest) {
-            hasWork |= requestListedCustomers();
-            hasWork |= comparison.readLocalSlice(IndexComparison.MAX_RANGE_COUNT - pages.size());
-        }
-        return hasWork;
+        return missing.removeAnsweredCustomers(STEP_CUSTOMER_COUNT)
+                || missing.retryCustomers(STEP_CUSTOMER_COUNT / 2, mayRequest)
+                || (mayRequest
+                        && (comparison.readLocalSlice(IndexComparison.MAX_RANGE_COUNT - pages.size())
+                                || requestListedCustomers()));
     }
 
     /** Returns false if there was nothing to do. */

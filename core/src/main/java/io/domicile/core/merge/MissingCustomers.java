@@ -67,16 +67,16 @@ final class MissingCustomers {
         }
     }
 
-    /** Visits up to {@code limit} customers whose first request has ended. Returns whether more may follow. */
+    /** Visits up to {@code limit} customers whose first request has ended. Returns false if there was none. */
     boolean removeAnsweredCustomers(int limit) {
         for (int count = 0; count < limit; count++) {
             IndexEntry next = requested.peek();
             if (next == null) {
-                return false;
+                return count > 0;
             }
             if (isMissing(next)) {
                 if (window.isQueued(next.digest()) && !isStalled.test(next.digest())) {
-                    return false;
+                    return count > 0;
                 }
                 failed.add(next);
                 usesOtherReplica &= failed.size() <= maxCount / FAILED_COPY_DIVISOR;
@@ -94,8 +94,9 @@ final class MissingCustomers {
         }
     }
 
-    /** Visits up to {@code limit} due customers, and requests the missing ones if it {@code mayRequest}. Returns whether more are due. */
+    /** Visits up to {@code limit} due customers, and requests the missing ones if it {@code mayRequest}. Returns false if there was none. */
     boolean retryCustomers(int limit, boolean mayRequest) {
+        boolean hasDueCustomers = dueRetryCount > 0;
         for (int count = 0; count < limit && dueRetryCount > 0; count++, dueRetryCount--) {
             IndexEntry next = failed.remove();
             if (isMissing(next)) {
@@ -105,7 +106,7 @@ final class MissingCustomers {
                 }
             }
         }
-        return dueRetryCount > 0;
+        return hasDueCustomers;
     }
 
     /** Leaves markers for the next stalled customers, whose older records stay as they are. */
