@@ -40,7 +40,7 @@ final class Committer {
         backlogEndIndex = 0;
     }
 
-    /** Commits the entries up to {@code index}. Of a backlog, it commits {@code immediateCount} entries in this call. */
+    /** Commits the entries up to {@code index}. Of a backlog, it commits at most {@code immediateCount} entries in this call. */
     void commitEntries(long index, long immediateCount) {
         if (!hasBacklog() && index - log.getCommitIndex() <= settings.backlogEntryCount()) {
             advanceCommitIndexInSlices(index);
@@ -52,7 +52,8 @@ final class Committer {
     /** Like {@link #commitEntries}, for entries that are part of a backlog however few they are. */
     void commitBacklog(long index, long immediateCount) {
         backlogEndIndex = Math.max(backlogEndIndex, index);
-        advanceCommitIndexInSlices(Math.min(backlogEndIndex, log.getCommitIndex() + immediateCount));
+        long entryCount = Math.min(immediateCount, settings.backlogEntryCount());
+        advanceCommitIndexInSlices(Math.min(backlogEndIndex, log.getCommitIndex() + entryCount));
         if (hasBacklog()) {
             listener.requestBacklogSlices();
         }

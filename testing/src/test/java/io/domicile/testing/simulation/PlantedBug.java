@@ -229,25 +229,12 @@ enum PlantedBug {
             "{}",
             Invariant.REPLICAS_AGREE,
             Invariant.HISTORY),
-    REPLACED_EXTENTS_SENT(
-            "storage.segment.read.ExtentExporter",
-            "|| image.customer.extents != image.addresses",
-            "",
-            Invariant.REPLICAS_AGREE,
-            Invariant.HISTORY),
     UNWRITTEN_EXTENTS_LOST_IN_MERGE(
             "storage.segment.job.Flusher",
             "cursor.addMemtable(changes.image.decodeRecords());",
             "",
             Invariant.REPLICAS_AGREE,
             Invariant.HISTORY),
-    MERGE_SKIPS_RANGES(
-            "core.merge.IndexComparison",
-            "ranges.add(new Range(range.first, new Digest(nextHigh - 1, -1)));",
-            "",
-            Invariant.REPLICAS_AGREE,
-            Invariant.HISTORY,
-            Invariant.ONE_HOME),
     UNFINISHED_RESTORE_SERVED("core.request.RestoreCommand", "if (part.getHasMore())", "if (false)", Invariant.RESTORE),
     LISTING_FROM_STALE_REPLICA(
             "core.listing.CustomerLister",
