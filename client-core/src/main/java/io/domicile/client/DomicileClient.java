@@ -498,6 +498,10 @@ public final class DomicileClient implements AutoCloseable {
         dispatcher.close();
     }
 
+    CompletableFuture<Response> callShard(ShardAddress target, Request request) {
+        return sender.sendToShard(target, request);
+    }
+
     void limitReplays() {
         encoder.limitReplays();
     }

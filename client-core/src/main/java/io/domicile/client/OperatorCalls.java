@@ -1,9 +1,11 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.ShardAddress;
 import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -25,6 +27,12 @@ public final class OperatorCalls {
 
     public static CompletableFuture<List<ShardReport>> getShardReports(DomicileClient client, ShardStatusQuery query) {
         return client.getShardReports(query);
+    }
+
+    /** Sends a request that addresses a shard. */
+    public static CompletableFuture<Response> callShard(
+            DomicileClient client, int nodeId, int shardIndex, Request request) {
+        return client.callShard(new ShardAddress(nodeId, shardIndex), request);
     }
 
     /** Sends one step of {@code region recover}, <b>which can lose acknowledged writes</b>, to every shard. */

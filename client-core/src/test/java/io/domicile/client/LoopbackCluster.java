@@ -178,7 +178,7 @@ final class LoopbackCluster implements AutoCloseable {
                 }
                 Response.Builder response = request.hasProbe()
                         ? Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())
-                        : request.hasRenewLease()
+                        : request.hasRenewLease() || request.hasRenewLeases() || request.hasGetNonResidents()
                                 ? Response.newBuilder().setLeaseRenewal(LeaseRenewal.getDefaultInstance())
                                 : script.apply(request);
                 responses.addResponses(response.setResident(true).setCallId(request.getCallId()));

@@ -228,7 +228,7 @@ public final class Shard {
                     components.localShard);
             components.partitions.getGroups().forEach(RaftGroup::distrust);
             components.peers.getAll().forEach(Peer::markDiskRecordOutdated);
-            components.placementFeed.revokeLeases();
+            components.residence.revokeLeases();
             components.session.begin(true, () -> {});
         }
     }

@@ -1,7 +1,6 @@
 package io.domicile.core;
 
 import io.domicile.core.lease.Heartbeats;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.peer.Peer;
@@ -132,14 +131,8 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
                 .recovery
                 .getMarkedCustomers()
                 .observePlacement(digest, previous.getPlacement(), header.getPlacement());
-        int home = header.getPlacement().getHome();
-        if (Customers.isResident(previous) && !Customers.isResident(header)) {
-            components.placementFeed.addDeparture(digest);
-        } else if (Customers.isResident(previous)
-                && home != previous.getPlacement().getHome()) {
-            components.placementFeed.addRehome(digest, home);
-        } else if (Quarantine.isDuplicate(previous.getPlacement())
-                && header.getGeneration() > previous.getGeneration()) {
+        components.residence.observePlacement(digest, previous, header);
+        if (Quarantine.isDuplicate(previous.getPlacement()) && header.getGeneration() > previous.getGeneration()) {
             requestPurge();
         }
     }
@@ -159,7 +152,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
         ShardComponents components = shard.getComponents();
         components.catchUp.removePartition(partition);
         components.requests.discardRequestState();
-        components.placementFeed.revokeLeases();
+        components.residence.removePartition(partition);
     }
 
     @Override

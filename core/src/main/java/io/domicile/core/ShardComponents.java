@@ -43,10 +43,10 @@ import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.request.CommandExecutor;
 import io.domicile.core.request.ExportSessions;
 import io.domicile.core.request.HotCustomers;
-import io.domicile.core.request.PlacementFeed;
 import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
 import io.domicile.core.request.ResponseWriter;
+import io.domicile.core.residence.ResidencePublisher;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -113,7 +113,7 @@ final class ShardComponents {
     final OperatorCommands operatorCommands;
     final ReadIndexes readIndexes;
     final RequestHandler requests;
-    final PlacementFeed placementFeed;
+    final ResidencePublisher residence;
     final FrameValidator validator;
     final PeerInbox peerInbox;
 
@@ -134,7 +134,6 @@ final class ShardComponents {
         counters = new Counters();
         loopScheduler = new LoopScheduler(clock, counters);
         store.setCacheFillExecutor(loopScheduler.createExecutor(WorkClass.CACHE_FILL));
-        placementFeed = new PlacementFeed(random);
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
         storeCommits = new StoreCommits(store, durability);
@@ -158,6 +157,9 @@ final class ShardComponents {
         logRetention = new LogRetention(localShard, settings, clock, counters, scheduler, log, store, partitions);
         backlogReader = new BacklogReader(settings, clock, counters, loopScheduler, log);
         heartbeats = createHeartbeats(network, callbacks);
+        readIndexes = new ReadIndexes(heartbeats);
+        residence = new ResidencePublisher(
+                localShard, clock, random, counters, loopScheduler, session, partitions, store, readIndexes);
         checkpointer = createCheckpointer();
         purger = new Purger(clock, counters, loopScheduler, log, store, checkpointer, backlogReader);
         GroupFactory groupFactory = createGroupFactory(callbacks);
@@ -236,7 +238,6 @@ final class ShardComponents {
                 holders,
                 recovery,
                 moveDriver);
-        readIndexes = new ReadIndexes(heartbeats);
         requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
@@ -345,8 +346,7 @@ final class ShardComponents {
                 customers,
                 catchUp,
                 border);
-        return new RecoveryCoordinator(
-                context, loopScheduler, session, lifecycle, witnesses, placementFeed::revokeLeases);
+        return new RecoveryCoordinator(context, loopScheduler, session, lifecycle, witnesses, residence::revokeLeases);
     }
 
     private RequestHandler createRequestHandler(Router router, RandomGenerator random) {
@@ -377,7 +377,7 @@ final class ShardComponents {
                 responses,
                 relay,
                 new HotCustomers(settings, clock, health, loopScheduler),
-                placementFeed,
+                residence,
                 new CustomerLister(
                         localShard, clock, loopScheduler, incarnations, session, partitions, customers, readIndexes),
                 new FeedService(

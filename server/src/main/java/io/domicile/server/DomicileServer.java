@@ -24,6 +24,7 @@ import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.metrics.ProcessMeter;
+import io.domicile.server.net.LeaseService;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;
 import io.domicile.server.net.NodeTls;
@@ -92,6 +93,7 @@ public final class DomicileServer implements AutoCloseable {
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup dialLoops = EventLoops.createGroup("dial", 1);
     private final EventLoopGroup httpLoops;
+    private final LeaseService leases = new LeaseService();
     private final NodeLogs logs = new NodeLogs();
     private final List<ShardRunner> shards = new ArrayList<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
@@ -267,7 +269,13 @@ public final class DomicileServer implements AutoCloseable {
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(
-                    shardLoops.next(), dialLoops.next(), index, tls, setup.secretFingerprint, gossip::requestExchange);
+                    shardLoops.next(),
+                    dialLoops.next(),
+                    index,
+                    tls,
+                    setup.secretFingerprint,
+                    gossip::requestExchange,
+                    leases);
             opening.add(CompletableFuture.supplyAsync(
                     () -> new ShardRunner(
                             setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
@@ -320,6 +328,7 @@ public final class DomicileServer implements AutoCloseable {
                 serviceLoop);
         holder.addListener(clients::updateTopology);
         DomicileClient client = clients.getClient(serviceLoop);
+        leases.start(setup.node.id(), serviceLoop, client);
         metrics.setMapVersions(holder.getTopology());
 
         PortLimits limits = PortLimits.createForProcess("port");

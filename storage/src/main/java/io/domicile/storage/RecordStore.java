@@ -124,6 +124,9 @@ public interface RecordStore extends AutoCloseable {
     /** Copies the header to {@code target}, or returns false if the customer has none. */
     boolean readHeader(long digestHigh, long digestLow, HeaderView target);
 
+    /** Returns whether the customer has a header, and is resident. Unlike {@link #readHeader}, it never reads the disk. */
+    boolean isResident(Digest digest);
+
     /** Points {@code target} at a record until the next call of the store, or returns false if there is none. */
     boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target);
 

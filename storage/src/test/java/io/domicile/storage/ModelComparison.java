@@ -1,5 +1,6 @@
 package io.domicile.storage;
 
+import io.domicile.protocol.codec.HeaderView;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -283,6 +284,7 @@ final class ModelComparison {
 
     private static State readState(RecordStore source, Digest digest) {
         CustomerHeader header = source.getHeader(digest);
+        assertThat(source.isResident(digest)).isEqualTo(header != null && HeaderView.isResident(header.getPlacement()));
         List<StoredRecord> records = readRecords(source, digest);
         records.removeIf(record -> isExpired(record, Objects.requireNonNull(header)));
         return new State(header, records);

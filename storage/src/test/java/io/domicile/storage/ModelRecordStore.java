@@ -61,6 +61,12 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean isResident(Digest digest) {
+        CustomerHeader header = getHeader(digest);
+        return header != null && HeaderView.isResident(header.getPlacement());
+    }
+
+    @Override
     public boolean readHeader(long digestHigh, long digestLow, HeaderView target) {
         CustomerHeader header = getHeader(new Digest(digestHigh, digestLow));
         if (header != null) {

@@ -125,6 +125,7 @@ public abstract class Call {
     // Residence state.
     private boolean hasResidence;
     private long residenceExpiryNanos;
+    boolean isConfirmedByFilter;
 
     @Nullable
     Call awaitedProbe;
@@ -232,6 +233,7 @@ public abstract class Call {
         backoffCount = 0;
         retryNanos = 0;
         hasResidence = false;
+        isConfirmedByFilter = false;
         residenceExpiryNanos = 0;
         probeAttemptsAtJoin = 0;
         isInFlight = false;

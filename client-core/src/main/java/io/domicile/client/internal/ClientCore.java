@@ -299,7 +299,10 @@ public final class ClientCore {
 
     /** Nodes on disks from before a recovery can form a quorum of their own, until another node reveals them. */
     private ResponseView filterObsolete(Call call, ResponseView response) {
-        incarnation = Math.max(incarnation, response.getIncarnation());
+        if (response.getIncarnation() > incarnation) {
+            incarnation = response.getIncarnation();
+            links.getLinks().forEach(link -> link.lease.dropConfirmations());
+        }
         if (call.incarnation < incarnation) {
             // A recovery can lower a customer's sequence number.
             call.incarnation = incarnation;
@@ -330,7 +333,9 @@ public final class ClientCore {
         return response.getResultCase() != Response.ResultCase.RESULT_NOT_SET
                 && response.getFailure().getCode() != FailureCode.UNRECOGNIZED
                 && haveValidHomes(response.getLeaseRenewal().getChangesList())
-                && haveValidHomes(response.getPlacement().getNeighborsList())
+                && response.getCollectedRenewals().getRenewalsList().stream()
+                        .allMatch(collected ->
+                                haveValidHomes(collected.getRenewal().getChangesList()))
                 && isRegionIndex(response.getRedirect().getHome())
                 && isRegionIndex(response.getRedirect().getLeaderRegion());
     }

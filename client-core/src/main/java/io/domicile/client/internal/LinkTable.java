@@ -75,6 +75,18 @@ final class LinkTable {
         return List.copyOf(regionsByNodeId.keySet());
     }
 
+    /** The same for the client's region. */
+    List<Integer> listLocalNodeIds() {
+        return regionsByNodeId.entrySet().stream()
+                .filter(entry -> entry.getValue() == clientRegion)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    int getClientRegion() {
+        return clientRegion;
+    }
+
     /** Returns the link that asked the network for a connection to {@code address}. */
     Link getConnectedLink(ShardAddress address) {
         Link link = linksByAddress.get(address);
@@ -114,6 +126,18 @@ final class LinkTable {
             replicaLinks[partition] = replicas.toArray(Link[]::new);
         }
         return replicaLinks[partition];
+    }
+
+    /** Returns a reachable replica of the first region that has one, counted from the client's plus {@code regionOffset}. */
+    @Nullable
+    Link findReachableReplica(int partition, int regionOffset, long nowNanos) {
+        for (int offset = regionOffset; offset < regionOffset + Topology.REGION_COUNT; offset++) {
+            Link link = findOldestReplica(partition, (clientRegion + offset) % Topology.REGION_COUNT);
+            if (link != null && link.checkReachable(nowNanos)) {
+                return link;
+            }
+        }
+        return null;
     }
 
     /** Returns the lease of the replica in the client's region, if it is valid at {@code nowNanos}, or null. */
@@ -159,6 +183,7 @@ final class LinkTable {
         for (int index = links.size() - 1; index >= 0; index--) {
             Link link = links.get(index);
             if (!link.isReplica && link.closeIfIdle(nowNanos)) {
+                link.lease.dropConfirmations();
                 links.remove(index);
                 linksByAddress.remove(link.address);
             }

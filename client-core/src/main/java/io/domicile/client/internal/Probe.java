@@ -2,7 +2,6 @@ package io.domicile.client.internal;
 
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
@@ -15,8 +14,8 @@ final class Probe extends Call {
     private final BiConsumer<Probe, ResponseView> listener;
     private final long waiterTimeoutMillis;
 
-    Probe(Call firstWaiter, boolean acceptsNeighbors, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
-        super(encodeRequest(firstWaiter, acceptsNeighbors), null);
+    Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
+        super(encodeRequest(firstWaiter), null);
         this.listener = listener;
         partition = firstWaiter.partition;
         minSequence = firstWaiter.minSequence;
@@ -24,15 +23,13 @@ final class Probe extends Call {
         waiterTimeoutMillis = firstWaiter.getNominalTimeoutMillis();
     }
 
-    static Slice encodeRequest(Call waiter, boolean acceptsNeighbors) {
+    static Slice encodeRequest(Call waiter) {
         ProtoWriter writer = new ProtoWriter(REQUEST_CAPACITY_BYTES);
         writer.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, waiter.digestHigh);
         writer.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, waiter.digestLow);
         writer.writeBytes(Request.ISSUER_FIELD_NUMBER, waiter.getIssuer());
         writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, waiter.isQuorumRead);
-        int probeOffset = writer.beginMessage(Request.PROBE_FIELD_NUMBER);
-        writer.writeBool(ProbeQuery.ACCEPTS_NEIGHBORS_FIELD_NUMBER, acceptsNeighbors);
-        writer.endMessage(probeOffset);
+        writer.endMessage(writer.beginMessage(Request.PROBE_FIELD_NUMBER));
         return writer.getSlice();
     }
 

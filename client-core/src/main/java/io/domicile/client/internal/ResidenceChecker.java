@@ -3,9 +3,7 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.PlacementChange;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -19,26 +17,25 @@ final class ResidenceChecker {
 
     static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.RESIDENCE_WINDOW_MILLIS - MARGIN_MILLIS);
 
-    /** If more of one response's neighbors find no room, the cache is too small for the jurisdiction, and asks for none again. */
-    private static final int MAX_REJECTED_NEIGHBORS = 16;
-
     private final CustomerCache cache;
     private final CallTable calls;
     private final LinkTable links;
+    private final ResidenceFilters filters;
     private final Consumer<Call> router;
     private final Map<Digest, Probe> probes = new HashMap<>();
     private final BiConsumer<Probe, ResponseView> probeListener = this::releaseWaiters;
-    private boolean isCacheFull;
 
-    ResidenceChecker(CustomerCache cache, CallTable calls, LinkTable links, Consumer<Call> router) {
+    ResidenceChecker(
+            CustomerCache cache, CallTable calls, LinkTable links, ResidenceFilters filters, Consumer<Call> router) {
+        this.filters = filters;
         this.links = links;
         this.cache = cache;
         this.calls = calls;
         this.router = router;
     }
 
-    /** Copies what the cache knows into {@code call}, whose own knowledge survives an eviction. */
-    void loadCachedPlacement(Call call) {
+    /** Copies what the cache and the filters know into {@code call}, whose own knowledge survives an eviction. */
+    void loadCachedPlacement(Call call, long nowNanos) {
         int index = cache.findEntry(call.digestHigh, call.digestLow);
         if (index != CustomerCache.ABSENT) {
             if (call.home == Call.NONE) {
@@ -51,6 +48,13 @@ final class ResidenceChecker {
                     call.extendResidence(link.lease.getExpiryNanos());
                 }
             }
+        }
+        // A probe finds the home of a large request for less than a redirect would cost.
+        boolean mayUseFilter =
+                call.needsResidence && (call.home != Call.NONE || call.getRequestBytes() < Link.LARGE_REQUEST_BYTES);
+        call.isConfirmedByFilter = mayUseFilter && filters.tryConfirm(call, nowNanos);
+        if (call.isConfirmedByFilter && call.home == Call.NONE) {
+            call.home = links.getClientRegion();
         }
     }
 
@@ -71,15 +75,12 @@ final class ResidenceChecker {
     /** Makes {@code call} wait for the customer's probe. Returns the probe if it is new and must be routed. */
     @Nullable
     Probe awaitProbe(Call call, long nowNanos) {
+        filters.requestFilter(call, nowNanos);
         Digest digest = call.getDigest();
         Probe probe = probes.get(digest);
         boolean isNew = probe == null;
         if (probe == null) {
-            probe = new Probe(
-                    call,
-                    !isCacheFull && links.findLocalLease(call.partition, nowNanos) != null,
-                    nowNanos,
-                    probeListener);
+            probe = new Probe(call, nowNanos, probeListener);
             probes.put(digest, probe);
         }
         call.awaitedProbe = probe;
@@ -94,6 +95,10 @@ final class ResidenceChecker {
     }
 
     private void recordConfirmation(Call call, Link link, ResponseView response) {
+        if (call.isConfirmedByFilter) {
+            recordHome(call, response.getHome());
+            return;
+        }
         // Counted from the send time: the node may have confirmed at any moment after it.
         int index = cache.putEntry(call.digestHigh, call.digestLow, response.getHome(), call.sentNanos + WINDOW_NANOS);
         // A relay may never have applied the arrival, and would then list no departure.
@@ -110,28 +115,14 @@ final class ResidenceChecker {
         long tag = link.lease.tagConfirmation(call.sentNanos);
         if (tag != CustomerCache.NO_LEASE) {
             cache.setLeaseTag(index, tag);
-            if (call instanceof Probe) {
-                recordNeighbors(response.toMessage().getPlacement().getNeighborsList(), tag, call.sentNanos);
-            }
         }
     }
 
-    private void recordNeighbors(List<PlacementChange> neighbors, long tag, long sentNanos) {
-        int rejectedCount = 0;
-        for (PlacementChange neighbor : neighbors) {
-            int index = cache.findEntry(neighbor.getDigestHigh(), neighbor.getDigestLow());
-            if (index == CustomerCache.ABSENT && !cache.hasRoom(neighbor.getDigestLow())) {
-                rejectedCount++;
-                continue;
-            }
-            // A leader's recent answer names the home more reliably than this replica.
-            if (index == CustomerCache.ABSENT || sentNanos - cache.getExpiryNanos(index) >= 0) {
-                index = cache.putEntry(
-                        neighbor.getDigestHigh(), neighbor.getDigestLow(), neighbor.getHome(), sentNanos);
-            }
-            cache.setLeaseTag(index, tag);
+    /** The cache needs no entry for a customer whom a filter confirms, and whose home is the client's region. */
+    private void recordHome(Call call, int home) {
+        if (home != call.home) {
+            cache.putEntry(call.digestHigh, call.digestLow, home, call.sentNanos);
         }
-        isCacheFull |= rejectedCount > MAX_REJECTED_NEIGHBORS;
     }
 
     private void releaseWaiters(Probe probe, ResponseView response) {

@@ -7,6 +7,7 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PlacementChange;
 import io.domicile.protocol.wire.Redirect;
 import io.domicile.protocol.wire.Request;
 import java.util.ArrayDeque;
@@ -55,6 +56,8 @@ final class Router {
     private final CallTable calls;
     private final LinkTable links;
     private final ResidenceChecker residence;
+    private final ResidenceFilters filters;
+    private final LeaseRenewer leaseRenewer;
     private final TopologyFetcher fetcher;
     private final OverloadControl overloadControl;
     private final Clock clock;
@@ -100,10 +103,12 @@ final class Router {
                         network,
                         attemptWriter,
                         random,
-                        new ResidenceLease(cache),
+                        new ResidenceLease(cache, this::addDeparture),
                         this::loadResidence,
                         this::routeCall));
-        this.residence = new ResidenceChecker(cache, calls, links, this::routeCall);
+        this.filters = new ResidenceFilters(topology, location.jurisdiction().name(), links);
+        this.leaseRenewer = new LeaseRenewer(links, random, nowNanos);
+        this.residence = new ResidenceChecker(cache, calls, links, filters, this::routeCall);
         this.overloadControl = new OverloadControl(calls, this::routeCall);
         this.fetcher = new TopologyFetcher(sharedTopology, links, random, nowNanos);
     }
@@ -137,7 +142,7 @@ final class Router {
         }
         boolean isProbe = call instanceof Probe;
         if (!isProbe && (call.home == Call.NONE || !call.maySendAt(nowNanos))) {
-            residence.loadCachedPlacement(call);
+            residence.loadCachedPlacement(call, nowNanos);
         }
         if (!call.maySendAt(nowNanos)) {
             Probe newProbe = residence.awaitProbe(call, nowNanos);
@@ -150,7 +155,6 @@ final class Router {
             calls.completeCall(call, check.createConfirmation());
             return;
         }
-        // A probe has no home until it is redirected, so it starts at the nearest replica.
         if (call.home != Call.NONE) {
             Group group = getGroup(call);
             if (group.isBlocked && !call.isTrial) {
@@ -170,6 +174,13 @@ final class Router {
                 // The survivors are electing a leader, and would only redirect the backlog of the lost one.
                 blockGroup(group, nowNanos + TRIAL_INTERVAL_NANOS / 2);
                 call.isTrial = true;
+            }
+        } else if (isProbe) {
+            // A local replica that does not lead its region's group is slow or catching up.
+            Link leader = getGroup(call.partition, links.getClientRegion()).leader;
+            if (leader != null && !call.hasTried(leader) && leader.checkReachable(nowNanos)) {
+                leader.enqueueCall(call, nowNanos);
+                return;
             }
         }
         Link nearest = links.findNearestReplica(call, nowNanos);
@@ -265,6 +276,7 @@ final class Router {
 
     void tick() {
         fetcher.tick(nowNanos);
+        leaseRenewer.renewIfDue(nowNanos);
         routeBacklog(BACKLOG_CALLS_PER_TICK);
         overloadControl.tick(nowNanos);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
@@ -288,7 +300,11 @@ final class Router {
     }
 
     private void loadResidence(Call call) {
-        residence.loadCachedPlacement(call);
+        residence.loadCachedPlacement(call, nowNanos);
+    }
+
+    private void addDeparture(PlacementChange departure) {
+        filters.addDeparture(departure);
     }
 
     private void routeToShard(Call call, ShardAddress target) {

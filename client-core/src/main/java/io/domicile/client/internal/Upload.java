@@ -19,7 +19,7 @@ final class Upload {
     /** Tracks the attempt of {@code call} that has just started. */
     Upload(Call call) {
         callId = call.callId;
-        probeRequest = Probe.encodeRequest(call, false).parseMessage(Request.parser()).toBuilder()
+        probeRequest = Probe.encodeRequest(call).parseMessage(Request.parser()).toBuilder()
                 .clearQuorumRead()
                 .build();
         expiryNanos = call.getResidenceExpiryNanos();

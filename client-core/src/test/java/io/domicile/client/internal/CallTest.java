@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Failure;
-import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
@@ -36,7 +36,7 @@ class CallTest {
     @Test
     void resetRestoresEveryField() throws IllegalAccessException {
         Slice request = Slice.copyOf(Request.newBuilder()
-                .setProbe(ProbeQuery.getDefaultInstance())
+                .setProbe(Empty.getDefaultInstance())
                 .build()
                 .toByteString());
         Call expected = new EmptyCall();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ResidenceLeaseTest {
+    private static final long RENEWAL_MILLIS = 800;
     private static final long TWO_WINDOWS_MILLIS = 2 * Limits.RESIDENCE_WINDOW_MILLIS;
 
     private final ScriptedCluster cluster = new ScriptedCluster(ClientSettings.DEFAULT);
@@ -40,7 +41,7 @@ class ResidenceLeaseTest {
     @Test
     void departureEndsConfirmation() {
         nextRenewal.addChanges(PlacementChange.newBuilder().setDigestLow(1));
-        cluster.advanceMillis(500);
+        cluster.advanceMillis(RENEWAL_MILLIS);
 
         assertThat(countProbes(1)).isOne();
     }
@@ -83,39 +84,12 @@ class ResidenceLeaseTest {
         cluster.runCall(createRead(1));
         ScriptedCluster.Attempt delayed = cluster.attempts.get(cluster.attempts.size() - 1);
         nextRenewal.addChanges(PlacementChange.newBuilder().setDigestLow(1));
-        cluster.advanceMillis(500);
+        cluster.advanceMillis(RENEWAL_MILLIS);
 
         cluster.sendResponse(delayed, serve(delayed, 0));
         cluster.advanceMillis(TWO_WINDOWS_MILLIS);
 
         assertThat(countProbes(1)).isOne();
-    }
-
-    @Test
-    void coversNeighborsUntilTheyDepart() {
-        cluster.script = attempt -> {
-            Response.Builder response = serve(attempt, attempt.region());
-            if (attempt.request().getProbe().getAcceptsNeighbors()
-                    && attempt.request().getDigestLow() == 2) {
-                response.getPlacementBuilder()
-                        .addNeighborsBuilder()
-                        .setDigestLow(3)
-                        .setHome(2);
-                response.getPlacementBuilder()
-                        .addNeighborsBuilder()
-                        .setDigestLow(4)
-                        .setHome(0);
-            }
-            return response;
-        };
-        countProbes(2);
-        nextRenewal.addChanges(PlacementChange.newBuilder().setDigestLow(4));
-        cluster.advanceMillis(TWO_WINDOWS_MILLIS);
-
-        Call call = cluster.runCall(createRead(3));
-        assertThat(call.getProbeCount()).isZero();
-        assertThat(call.getServedRegion()).isEqualTo(2);
-        assertThat(countProbes(4)).isOne();
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CollectedRenewals;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
@@ -86,6 +87,12 @@ final class ScriptedCluster implements ClientNetwork, Clock {
             attempt -> Response.newBuilder().setTopologyJson("");
     Function<Attempt, Response.@Nullable Builder> leaseScript = attempt -> fail(FailureCode.FAILURE_CODE_UNAVAILABLE);
 
+    Function<Attempt, Response.@Nullable Builder> filterScript = attempt -> fail(FailureCode.FAILURE_CODE_UNAVAILABLE);
+
+    /** The age that a collector reports for each answer of {@link #leaseScript}. */
+    long collectedAgeMillis;
+
+    final List<Attempt> leaseAttempts = new ArrayList<>();
     final List<Attempt> topologyFetches = new ArrayList<>();
 
     boolean isWritable = true;
@@ -232,12 +239,14 @@ final class ScriptedCluster implements ClientNetwork, Clock {
         ResponseFrame.Builder responses = ResponseFrame.newBuilder();
         for (Request request : frame.getRequestsList()) {
             Attempt attempt = new Attempt(address.nodeId(), request, nowMillis);
-            boolean isFetch = request.hasGetTopology();
-            if (!request.hasRenewLease()) {
-                (isFetch ? topologyFetches : attempts).add(attempt);
+            if (request.hasGetTopology()) {
+                topologyFetches.add(attempt);
+            } else if (request.hasRenewLease() || request.hasRenewLeases() || request.hasGetNonResidents()) {
+                leaseAttempts.add(attempt);
+            } else {
+                attempts.add(attempt);
             }
-            var responder = request.hasRenewLease() ? leaseScript : isFetch ? topologyScript : script;
-            Response.Builder response = isUp ? responder.apply(attempt) : null;
+            Response.Builder response = isUp ? answerAttempt(attempt) : null;
             if (response != null) {
                 responses.addResponses(response.setCallId(request.getCallId()));
             }
@@ -256,6 +265,31 @@ final class ScriptedCluster implements ClientNetwork, Clock {
     @Override
     public long getWallMillis() {
         return nowMillis;
+    }
+
+    private Response.@Nullable Builder answerAttempt(Attempt attempt) {
+        return switch (attempt.request().getCommandCase()) {
+            case GET_TOPOLOGY -> topologyScript.apply(attempt);
+            case RENEW_LEASE -> leaseScript.apply(attempt);
+            case RENEW_LEASES -> collectRenewals(attempt);
+            case GET_NON_RESIDENTS -> filterScript.apply(attempt);
+            default -> script.apply(attempt);
+        };
+    }
+
+    private Response.Builder collectRenewals(Attempt attempt) {
+        CollectedRenewals.Builder renewals = CollectedRenewals.newBuilder();
+        for (int index = 0; index < attempt.request().getRenewLeases().getLeasesCount(); index++) {
+            Response.Builder answer = leaseScript.apply(attempt);
+            if (answer != null && answer.hasLeaseRenewal()) {
+                renewals.addRenewalsBuilder()
+                        .setLeaseIndex(index)
+                        .setRenewal(answer.getLeaseRenewal())
+                        .setIncarnation(answer.getIncarnation())
+                        .setAgeMillis(collectedAgeMillis);
+            }
+        }
+        return Response.newBuilder().setCollectedRenewals(renewals);
     }
 
     private static Slice encodeFrame(ResponseFrame.Builder frame) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadIndexes {
     /** Collects one commit index per group. */
-    final class Query {
+    public final class Query {
         private final long id = ++lastQueryId;
         private final Partition partition;
         private final Runnable onComplete;
@@ -34,7 +34,7 @@ public final class ReadIndexes {
         }
 
         /** Asks the leaders that have not answered. The caller repeats it, since a message can be lost. */
-        void sendRequests() {
+        public void sendRequests() {
             for (RaftGroup group : partition.getGroups()) {
                 if (indexesByHome.containsKey(group.getHome())) {
                     continue;
@@ -51,12 +51,11 @@ public final class ReadIndexes {
         }
 
         /** Returns the indexes by home, or null while one is missing. */
-        @Nullable
-        List<Long> findIndexes() {
+        public @Nullable List<Long> findIndexes() {
             return indexesByHome.size() == Topology.REGION_COUNT ? List.copyOf(indexesByHome.values()) : null;
         }
 
-        void close() {
+        public void close() {
             openQueries.remove(id);
         }
 
@@ -79,7 +78,7 @@ public final class ReadIndexes {
         this.heartbeats = heartbeats;
     }
 
-    Query openQuery(Partition partition, Runnable onComplete) {
+    public Query openQuery(Partition partition, Runnable onComplete) {
         Query query = new Query(partition, onComplete);
         openQueries.put(query.id, query);
         return query;

@@ -68,8 +68,7 @@ public final class Customers {
     }
 
     public static boolean isResident(Placement placement) {
-        Residence residence = placement.getResidence();
-        return residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN;
+        return HeaderView.isResident(placement);
     }
 
     /** Returns whether the customer is resident, and its header has no quarantine mark. */

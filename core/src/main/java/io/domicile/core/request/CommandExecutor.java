@@ -45,7 +45,6 @@ public final class CommandExecutor {
     private final Deduplicator deduplicator;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
-    private final NeighborLister neighbors;
     private final ReadExecutor reads;
     private final WriteExecutor writes;
     private final ControlExecutor controls;
@@ -73,7 +72,6 @@ public final class CommandExecutor {
         deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
-        neighbors = new NeighborLister(localShard.getTopology(), clock, counters, store);
         reads = new ReadExecutor(
                 localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
         writes = new WriteExecutor(
@@ -113,7 +111,7 @@ public final class CommandExecutor {
 
     /** Answers a probe for a resident customer. */
     void confirmResidence(Placement placement, RequestView request, Responder responder) {
-        reads.sendPlacement(placement, neighbors, request, responder);
+        reads.sendPlacement(placement, request, responder);
     }
 
     /** Makes the reads that {@link #execute} will probably make, and ignores their results. */

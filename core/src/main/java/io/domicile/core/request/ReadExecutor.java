@@ -14,7 +14,6 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a request that changes nothing from applied state, at once and without allocation. */
 final class ReadExecutor {
@@ -51,7 +50,7 @@ final class ReadExecutor {
                 responses.sendResponse(
                         responder, request.getCallId(), customerChanges.readChanges(request.toMessage()));
             } else {
-                sendPlacement(customer.getPlacement(), null, request, responder);
+                sendPlacement(customer.getPlacement(), request, responder);
             }
             return true;
         }
@@ -81,17 +80,13 @@ final class ReadExecutor {
         return evaluator.getReadByteCount() + scanPage.getReadByteCount() + exports.getReadByteCount();
     }
 
-    void sendPlacement(
-            Placement placement, @Nullable NeighborLister neighbors, RequestView request, Responder responder) {
+    void sendPlacement(Placement placement, RequestView request, Responder responder) {
         ProtoWriter response = responses.beginResponse();
         int resultOffset = response.beginMessage(Response.PLACEMENT_FIELD_NUMBER);
         response.writeBytes(PlacementResult.JURISDICTION_FIELD_NUMBER, jurisdictionName);
         response.writeVarint(PlacementResult.HOME_FIELD_NUMBER, placement.getHome());
         response.writeVarint(PlacementResult.EPOCH_FIELD_NUMBER, placement.getEpoch());
         response.writeBool(PlacementResult.PINNED_FIELD_NUMBER, placement.getPinned());
-        if (neighbors != null) {
-            neighbors.writeNeighbors(request, response);
-        }
         response.endMessage(resultOffset);
         responses.markResidence(placement);
         responses.sendResponse(responder, request.getCallId());

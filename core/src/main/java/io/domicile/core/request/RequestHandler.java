@@ -12,6 +12,7 @@ import io.domicile.core.partition.RoutedTask;
 import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.Session;
+import io.domicile.core.residence.ResidencePublisher;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
@@ -54,6 +55,7 @@ public final class RequestHandler {
             Request.CommandCase.GET_SHARD_STATUS,
             Request.CommandCase.RETIRE_DISK,
             Request.CommandCase.FORCE_REBUILD,
+            Request.CommandCase.RENEW_LEASES,
             Request.CommandCase.GET_TOPOLOGY);
     private static final long ISOLATION_MILLIS = 1_500;
 
@@ -82,7 +84,7 @@ public final class RequestHandler {
     private final CommandExecutor executor;
     private final Relay relay;
     private final HotCustomers hotCustomers;
-    private final PlacementFeed placementFeed;
+    private final ResidencePublisher residence;
     private final CustomerLister lister;
     private final FeedService feed;
     private final ShardCommands operatorCommands;
@@ -105,7 +107,7 @@ public final class RequestHandler {
             ResponseWriter responses,
             Relay relay,
             HotCustomers hotCustomers,
-            PlacementFeed placementFeed,
+            ResidencePublisher residence,
             CustomerLister lister,
             FeedService feed,
             ShardCommands operatorCommands) {
@@ -115,7 +117,7 @@ public final class RequestHandler {
         this.partitions = partitions;
         this.customers = customers;
         this.router = router;
-        this.placementFeed = placementFeed;
+        this.residence = residence;
         this.lister = lister;
         this.feed = feed;
         this.operatorCommands = operatorCommands;
@@ -226,6 +228,15 @@ public final class RequestHandler {
     }
 
     private void executeShardCommand(Request request, Role role, Responder responder) {
+        if (request.hasRenewLeases()) {
+            responder.renewLeases(
+                    request.getRenewLeases(),
+                    renewals -> responses.sendResponse(
+                            responder,
+                            request.getCallId(),
+                            Response.newBuilder().setCollectedRenewals(renewals)));
+            return;
+        }
         operatorCommands.execute(request, role, answer -> {
             if (answer.hasShardStatus()) {
                 responder.addHostState(answer.getShardStatusBuilder());
@@ -234,7 +245,7 @@ public final class RequestHandler {
         });
     }
 
-    /** Returns the answer to a request that is refused or renews a lease, or null. */
+    /** Returns the answer to a request that is refused or concerns a residence lease, or null. */
     private Response.@Nullable Builder findShardAnswer(RequestView request, Role role) {
         Permission permission =
                 Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog(), request.isWrite());
@@ -243,11 +254,8 @@ public final class RequestHandler {
                     FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission));
         }
         return switch (request.getCommandCase()) {
-            case RENEW_LEASE ->
-                Response.newBuilder()
-                        .setLeaseRenewal(
-                                placementFeed.renewLease(request.toMessage().getRenewLease()));
-
+            case RENEW_LEASE -> residence.renewLease(request.toMessage().getRenewLease());
+            case GET_NON_RESIDENTS -> residence.getNonResidents(Requests.getDigest(request.toMessage()));
             default -> SHARD_COMMANDS.contains(request.getCommandCase()) ? null : validate(request);
         };
     }

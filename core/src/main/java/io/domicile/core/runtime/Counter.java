@@ -19,7 +19,7 @@ public enum Counter {
     READ_LIMITS_EXCEEDED,
     REQUESTS_RELAYED,
     REDIRECTS,
-    NEIGHBORS_CONFIRMED,
+    RESIDENCE_FILTERS_SENT,
     FEED_EVENTS_SENT,
     /** The customers that a feed has visited because it starts with snapshots, or lags behind the recent changes. */
     FEED_CUSTOMERS_SCANNED,

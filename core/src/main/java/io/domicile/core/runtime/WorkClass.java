@@ -16,6 +16,10 @@ public enum WorkClass {
 
     /** Catch-up and rebuilds of a replica that no quorum needs. */
     CATCH_UP(0.1),
+
+    /** The scan for a partition's non-residents, during which clients send probes. */
+    RESIDENCE_FILTER(0.1),
+
     MOVE(0.05),
     LISTING(0.05),
     /** The change feed must keep up with the writes of all three homes. */

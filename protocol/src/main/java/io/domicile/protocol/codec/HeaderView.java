@@ -6,6 +6,7 @@ import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Work;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,12 @@ public final class HeaderView {
     public HeaderView setHasUnfinishedMoves(boolean hasUnfinishedMoves) {
         this.hasUnfinishedMoves = hasUnfinishedMoves;
         return this;
+    }
+
+    /** Returns whether the customer is served in this jurisdiction, or only waits for a cutover. */
+    public static boolean isResident(Placement placement) {
+        Residence residence = placement.getResidence();
+        return residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN;
     }
 
     public boolean hasPlacement() {

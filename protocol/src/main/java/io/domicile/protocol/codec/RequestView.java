@@ -12,7 +12,6 @@ import com.google.protobuf.WireFormat;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Request.CommandCase;
 import io.domicile.protocol.wire.Transaction;
@@ -41,7 +40,6 @@ public final class RequestView {
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
     private static final int MAX_PART_FIELD_BYTES = 4_096;
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
-    private static final int ACCEPTS_NEIGHBORS_TAG = (ProbeQuery.ACCEPTS_NEIGHBORS_FIELD_NUMBER << 3) | VARINT;
 
     private final ProtoReader reader = new ProtoReader();
     private final Slice encoded = new Slice();
@@ -65,7 +63,6 @@ public final class RequestView {
     private boolean relay;
     private boolean quorumRead;
     private boolean afterUnknownOutcome;
-    private boolean acceptsNeighbors;
     private boolean hasClientRegion;
     private int clientRegion;
     private boolean keepHome;
@@ -128,7 +125,6 @@ public final class RequestView {
         relay = false;
         quorumRead = false;
         afterUnknownOutcome = false;
-        acceptsNeighbors = false;
         hasClientRegion = false;
         clientRegion = 0;
         keepHome = false;
@@ -193,10 +189,6 @@ public final class RequestView {
 
     public boolean getAfterUnknownOutcome() {
         return afterUnknownOutcome;
-    }
-
-    public boolean getAcceptsNeighbors() {
-        return acceptsNeighbors;
     }
 
     public boolean hasClientRegion() {
@@ -422,8 +414,6 @@ public final class RequestView {
             int tag = reader.readTag();
             if (tag == OPERATION_TAG && hasTransaction()) {
                 readOperation();
-            } else if (tag == ACCEPTS_NEIGHBORS_TAG && hasProbe()) {
-                acceptsNeighbors = reader.readBool();
             } else if (++fieldCount > MAX_COMMAND_FIELDS) {
                 throw new MalformedMessageException(
                         "command " + getCommandCase() + " has more than " + MAX_COMMAND_FIELDS + " fields");

@@ -6,9 +6,11 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CollectedRenewals;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.ShardLeases;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.limits.PortLimits;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Runs the requests of a shard's clients round-robin, in bounded time slices. Between two slices the event loop polls
@@ -40,6 +43,7 @@ final class ClientSessions {
 
     private final EventLoop loop;
     private final ShardInput shard;
+    private final LeaseService leases;
     private final RequestBatch batch;
     private final RequestAuditor auditor;
     private final NodeMetrics metrics;
@@ -49,7 +53,7 @@ final class ClientSessions {
     private final List<ClientSession> sessions = new ArrayList<>();
     private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> auditedOrders = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> postedActions = new ArrayDeque<>();
     private boolean awaitsPoll;
     private long requestCount;
     private long exhaustedSliceCount;
@@ -60,11 +64,12 @@ final class ClientSessions {
     private long previousRunEndNanos;
     private long successiveFullSliceCount;
 
-    ClientSessions(EventLoop loop, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics, int shardIndex) {
+    ClientSessions(LinkContext context, ShardInput shard, RequestAuditor auditor, NodeMetrics metrics) {
         this.auditor = auditor;
         this.metrics = metrics;
-        this.shardIndex = shardIndex;
-        this.loop = loop;
+        this.shardIndex = context.shardIndex();
+        this.loop = context.loop();
+        this.leases = context.leases();
         this.shard = shard;
         batch = new RequestBatch(shard);
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
@@ -80,8 +85,8 @@ final class ClientSessions {
     /** Runs waiting requests for one time slice. */
     @SuppressWarnings("FutureReturnValueIgnored") // The scheduled task cannot fail.
     void runRequests() {
-        while (!auditedOrders.isEmpty()) {
-            auditedOrders.remove().run();
+        while (!postedActions.isEmpty()) {
+            postedActions.remove().run();
         }
         long nowNanos = System.nanoTime();
         long deadlineNanos =
@@ -164,6 +169,8 @@ final class ClientSessions {
         Responder observer = responder;
         if (request.getCommandCase() == Request.CommandCase.GET_SHARD_STATUS) {
             observer = createStatusResponder(responder);
+        } else if (request.getCommandCase() == Request.CommandCase.RENEW_LEASES) {
+            observer = createLeaseResponder(responder);
         } else if (isSampled && request.isDataOperation() && request.isWrite()) {
             traceWrite(request, user.role(), responder);
             return;
@@ -194,7 +201,7 @@ final class ClientSessions {
                 request.toMessage(),
                 user,
                 response -> sendResponse(responder, response),
-                this::postOrder,
+                this::postAction,
                 audited -> shard.receiveRequest(
                         request, user.role(), response -> audited.accept(response.parseMessage(Response.parser()))));
     }
@@ -221,10 +228,24 @@ final class ClientSessions {
         };
     }
 
+    private Responder createLeaseResponder(Responder responder) {
+        return new Responder() {
+            @Override
+            public void respond(Slice response) {
+                responder.respond(response);
+            }
+
+            @Override
+            public void renewLeases(ShardLeases shardLeases, Consumer<CollectedRenewals> receiver) {
+                leases.renewLeases(shardLeases, renewals -> postAction(() -> receiver.accept(renewals)));
+            }
+        };
+    }
+
     /** Any thread may call it. */
-    private void postOrder(Runnable order) {
+    private void postAction(Runnable action) {
         loop.execute(() -> {
-            auditedOrders.add(order);
+            postedActions.add(action);
             shard.requestFlush();
         });
     }

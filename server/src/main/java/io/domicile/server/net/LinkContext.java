@@ -15,4 +15,5 @@ public record LinkContext(
         int shardIndex,
         NodeTls tls,
         String secretFingerprint,
-        IntConsumer refusalListener) {}
+        IntConsumer refusalListener,
+        LeaseService leases) {}

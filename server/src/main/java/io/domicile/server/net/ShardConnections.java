@@ -27,7 +27,7 @@ public final class ShardConnections implements Network {
             LinkContext context, Topology topology, RequestAuditor auditor, NodeMetrics metrics, ShardInput shard) {
         TlsContexts borderTls = context.tls().border();
         this.shard = shard;
-        this.clients = new ClientSessions(context.loop(), shard, auditor, metrics, context.shardIndex());
+        this.clients = new ClientSessions(context, shard, auditor, metrics);
         this.peers = new PeerLinks(context, topology);
         this.border = borderTls == null ? null : new BorderLinks(context, topology, borderTls);
     }

@@ -6,10 +6,10 @@ import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
-import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
@@ -83,7 +83,7 @@ final class SyntheticTraffic implements Responder {
 
     private void setRead(Request.Builder request) {
         if (drawChance(10)) {
-            request.setProbe(ProbeQuery.getDefaultInstance());
+            request.setProbe(Empty.getDefaultInstance());
         } else if (drawChance(20)) {
             request.getScanBuilder()
                     .setPrefix(ByteString.copyFromUtf8("ledger/"))

@@ -58,7 +58,8 @@ final class TestNode implements ShardInput, AutoCloseable {
         this.tls = tls;
         // No test sends an order, so there is no audit log.
         connections = new ShardConnections(
-                new LinkContext(loop, group.next(), 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add),
+                new LinkContext(
+                        loop, group.next(), 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add, new LeaseService()),
                 topology,
                 new RequestAuditor(null, () -> topology, () -> true, null),
                 new NodeMetrics(0),

@@ -382,6 +382,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean isResident(Digest digest) {
+        return headerCache.isResident(digest);
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         return index.listVisibleCustomers(first, last, limit);
     }

@@ -249,6 +249,11 @@ record ObservedStore(
     }
 
     @Override
+    public boolean isResident(Digest digest) {
+        return delegate.isResident(digest);
+    }
+
+    @Override
     public List<IndexEntry> listCustomers(Digest first, Digest last, int limit) {
         return delegate.listCustomers(first, last, limit);
     }

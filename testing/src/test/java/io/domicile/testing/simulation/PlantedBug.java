@@ -264,12 +264,25 @@ enum PlantedBug {
             Invariant.DURABILITY),
     UNKNOWN_OUTCOME_REPORTED_AS_DEFINITE(
             "client.internal.Call", "hasUnknownOutcome |= canChangeState();", "", Invariant.HISTORY),
-    DEPARTURE_NOT_LISTED(
-            "core.ShardCallbacks", "components.placementFeed.addDeparture(digest);", "", Invariant.RESIDENCY),
+    DEPARTURE_NOT_LISTED("core.residence.ResidencePublisher", "feed.addDeparture(digest);", "", Invariant.RESIDENCY),
+    SKIPPED_RESIDENCE_NOT_LISTED("core.residence.ResidencePublisher", "|| maySkipResidence", "", Invariant.RESIDENCY),
+    DEPARTURE_MISSING_FROM_PUBLISHED_FILTER(
+            "core.residence.ResidencePublisher", "filter.addDeparture(digest);", "", Invariant.RESIDENCY),
+    FILTER_WITHOUT_SCAN("core.residence.NonResidentFilter", "addDeparture(entry.digest());", "", Invariant.RESIDENCY),
+    FILTER_FROM_STALE_REPLICA(
+            List.of(
+                    new Edit("core.residence.ResidencePublisher", "|| !mayPublish(partition)", ""),
+                    new Edit("core.residence.NonResidentFilter", "|| !checkReadIndex()", "")),
+            Invariant.RESIDENCY),
+    FILTER_CONFIRMS_FOREIGN_ID(
+            "client.internal.ResidenceFilters", "jurisdiction.equals(call.getIssuer())", "true", Invariant.RESIDENCY),
+    FILTER_SURVIVES_GAP("client.internal.ResidenceFilters", "lease.getTag() == tag", "true", Invariant.RESIDENCY),
+    DEPARTURE_MISSING_FROM_CLIENT_FILTER(
+            "client.internal.ResidenceLease", "departureListener.accept(change);", "", Invariant.RESIDENCY),
+    COLLECTED_RENEWAL_WITHOUT_AGE(
+            "core.residence.LeaseCollector", ".setAgeMillis(mirror.getAgeMillis())", "", Invariant.RESIDENCY),
     LISTED_DEPARTURE_IGNORED(
-            "client.internal.ResidenceLease", "cache.revokeConfirmation(index, sentNanos);", "", Invariant.RESIDENCY),
-    DEPARTED_NEIGHBOR_CONFIRMED(
-            "core.request.NeighborLister", "Customers.isResident(header.getPlacement())", "true", Invariant.RESIDENCY),
+            "client.internal.ResidenceLease", "cache.revokeConfirmation(index, pastNanos);", "", Invariant.RESIDENCY),
     CONFIRMATION_WITHOUT_EXPIRY(
             "client.internal.Call", "nowNanos - residenceExpiryNanos < 0", "true", Invariant.RESIDENCY);
 

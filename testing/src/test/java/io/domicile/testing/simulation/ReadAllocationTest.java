@@ -10,7 +10,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.ProbeQuery;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.protocol.wire.Scan;
 import java.lang.management.ManagementFactory;
@@ -28,7 +28,7 @@ class ReadAllocationTest {
                             script.customer
                                     .createRequest()
                                     .setScan(Scan.newBuilder().setReverse(true).setLimit(10)),
-                            script.customer.createRequest().setProbe(ProbeQuery.getDefaultInstance()))
+                            script.customer.createRequest().setProbe(Empty.getDefaultInstance()))
                     .map(request ->
                             Slice.copyOf(request.setClientRegion(0).build().toByteString()))
                     .toList();

@@ -30,7 +30,7 @@ class RequestViewFuzzTest {
 
     /** The getters that have no counterpart in the generated message. */
     private static final Set<String> DERIVED_GETTERS =
-            Set.of("getAcceptsNeighbors", "getRemainingMillis", "getEncoded", "getEncodedCommand", "getOperationCount");
+            Set.of("getRemainingMillis", "getEncoded", "getEncodedCommand", "getOperationCount");
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RequestView view = new RequestView();
@@ -106,7 +106,6 @@ class RequestViewFuzzTest {
     private void assertSameRequest(Request expected) throws ReflectiveOperationException {
         assertSameFields(view, expected);
         assertThat(view.isWrite()).isEqualTo(Requests.isWrite(expected));
-        assertThat(view.getAcceptsNeighbors()).isEqualTo(expected.getProbe().getAcceptsNeighbors());
         assertThat(view.toMessage()).isEqualTo(expected);
         assertThat(view.getOperationCount()).isEqualTo(expected.getTransaction().getOperationsCount());
         for (int index = 0; index < view.getOperationCount(); index++) {

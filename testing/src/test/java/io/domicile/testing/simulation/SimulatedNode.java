@@ -75,6 +75,7 @@ final class SimulatedNode implements DiskListener {
     private Topology configuredTopology;
     private SimulatedAgent agent;
     private SimulatedWorkAgent workAgent;
+    private SimulatedCollector collector;
     private Device device;
     private boolean untrusted;
     private boolean unverified;
@@ -110,6 +111,14 @@ final class SimulatedNode implements DiskListener {
     /** Returns the agent of the running process, or null. */
     SimulatedAgent getAgent() {
         return agent;
+    }
+
+    /** Returns the lease collector of the running process. */
+    SimulatedCollector getCollector() {
+        if (collector == null) {
+            collector = new SimulatedCollector(cluster, this);
+        }
+        return collector;
     }
 
     int getStartCount() {
@@ -167,6 +176,10 @@ final class SimulatedNode implements DiskListener {
         if (agent != null) {
             agent.stop();
             agent = null;
+        }
+        if (collector != null) {
+            collector.stop();
+            collector = null;
         }
         if (losesPower) {
             device.disk.crash();

@@ -8,6 +8,7 @@ import io.domicile.core.Shard;
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
+import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
@@ -238,7 +239,7 @@ final class SimulatedShard implements Network {
         long arrivalMillis = cluster.environment.events.getNowMillis();
         Consumer<Response> leaderCheck =
                 cluster.monitor.leaders.createResponseCheck(cluster.scenario.topology(), machine, request);
-        shard.receiveRequest(view, view.isForCatalog() ? Role.NODE : Role.ADMIN, encoded -> {
+        Responder checker = encoded -> {
             Response response = encoded.parseMessage(Response.parser());
             require(
                     !answered[0] && response.getCallId() == request.getCallId(),
@@ -249,7 +250,11 @@ final class SimulatedShard implements Network {
             leaderCheck.accept(response);
             cluster.monitor.checkResponse(machine, request, arrivalMillis, response);
             responder.accept(response);
-        });
+        };
+        shard.receiveRequest(
+                view,
+                view.isForCatalog() ? Role.NODE : Role.ADMIN,
+                request.hasRenewLeases() ? node.getCollector().bindResponder(checker) : checker);
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.InventoryQuery;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.OperationType;
-import io.domicile.protocol.wire.ProbeQuery;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
@@ -61,7 +60,7 @@ class StoppedClockTest {
             assertNoDefiniteRefusal(
                     script,
                     former,
-                    script.customer.createRequest().setProbe(ProbeQuery.getDefaultInstance()),
+                    script.customer.createRequest().setProbe(Empty.getDefaultInstance()),
                     script.customer.createRequest().setStartMove(StartMove.getDefaultInstance()),
                     script.createRehome(1).toBuilder(),
                     script.createPut("key", "value").toBuilder());

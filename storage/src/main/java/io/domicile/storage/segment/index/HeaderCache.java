@@ -19,17 +19,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps headers in the index entries, so neither a read nor a write of one allocates. An entry's <em>attributes</em> are two
+ * Keeps headers in the index entries, so neither a read nor a write of one allocates. An entry's <em>attributes</em> are three
  * flags and the id of its placement. The few customers with a rare property are also listed in the heap.
  */
 public final class HeaderCache {
     private static final int UNFINISHED_MOVES = 1;
     private static final int WORK = 1 << 1;
-    private static final int PLACEMENT_SHIFT = 2;
+    private static final int RESIDENT = 1 << 2;
+    private static final int PLACEMENT_SHIFT = 3;
 
     private final CustomerIndex index;
     private final PlacementCache placements;
     private final HeaderView emptyHeader = new HeaderView();
+    private final HeaderView scratchHeader = new HeaderView();
     private final NavigableMap<Digest, QuarantinedCustomer> quarantinedCustomers = new TreeMap<>();
     private final NavigableMap<Digest, Work> workByDigest = new TreeMap<>();
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
@@ -68,6 +70,11 @@ public final class HeaderCache {
         return attributes >= 0;
     }
 
+    public boolean isResident(Digest digest) {
+        int attributes = index.readVisibleHeader(digest.high(), digest.low(), scratchHeader);
+        return attributes >= 0 && (attributes & RESIDENT) != 0;
+    }
+
     public NavigableMap<Digest, QuarantinedCustomer> getQuarantinedCustomers() {
         return Collections.unmodifiableNavigableMap(quarantinedCustomers);
     }
@@ -100,6 +107,7 @@ public final class HeaderCache {
         }
         customer.attributes = putUnfinishedMoves(customer, header.hasUnfinishedMoves())
                 | putWork(customer, header.getWork())
+                | (HeaderView.isResident(header.getPlacement()) ? RESIDENT : 0)
                 | (putPlacement(customer, header) << PLACEMENT_SHIFT);
         index.writeHeader(customer, header);
     }

@@ -1,15 +1,16 @@
-package io.domicile.core.request;
+package io.domicile.core.residence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LeaseQuery;
 import io.domicile.protocol.wire.PlacementChange;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PlacementFeedTest {
-    private final PlacementFeed feed = new PlacementFeed(new SplittableRandom(1));
+    private static final int CAPACITY = 8;
+
+    private final PlacementFeed feed = new PlacementFeed(CAPACITY);
     private final LeaseQuery query = LeaseQuery.newBuilder()
             .setFeedId(feed.renewLease(LeaseQuery.getDefaultInstance()).getFeedId())
             .build();
@@ -27,7 +28,7 @@ class PlacementFeedTest {
 
     @Test
     void reportsGapOnceAChangeIsOverwritten() {
-        for (int index = 0; index < PlacementFeed.CAPACITY; index++) {
+        for (int index = 0; index < CAPACITY; index++) {
             feed.addDeparture(new Digest(0, index));
         }
         assertThat(feed.renewLease(query).getContinuous()).isTrue();
@@ -39,7 +40,14 @@ class PlacementFeedTest {
 
     @Test
     void reportsGapAfterRevocation() {
-        feed.revokeLeases();
+        feed.restartAt(query.getFeedId() + 1, 0);
+
+        assertThat(feed.renewLease(query).getContinuous()).isFalse();
+    }
+
+    @Test
+    void reportsGapBeforeTheFirstMirroredChange() {
+        feed.restartAt(query.getFeedId(), 1);
 
         assertThat(feed.renewLease(query).getContinuous()).isFalse();
     }

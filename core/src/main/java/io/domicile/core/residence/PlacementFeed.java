@@ -1,46 +1,61 @@
-package io.domicile.core.request;
+package io.domicile.core.residence;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LeaseQuery;
 import io.domicile.protocol.wire.LeaseRenewal;
 import io.domicile.protocol.wire.PlacementChange;
-import java.util.random.RandomGenerator;
 
 /**
  * The latest departures and re-homes that a shard has applied, numbered without gaps. A client that has received all of
  * them knows that the shard would repeat its other confirmations of residence, so one request renews them all.
  */
-public final class PlacementFeed {
-    static final int CAPACITY = 8_192;
-
+final class PlacementFeed {
     private static final int DEPARTED = -1;
 
-    private final RandomGenerator random;
-    private final long[] digestHighs = new long[CAPACITY];
-    private final long[] digestLows = new long[CAPACITY];
-    private final byte[] homes = new byte[CAPACITY];
+    private final int capacity;
+    private final long[] digestHighs;
+    private final long[] digestLows;
+    private final byte[] homes;
     private long feedId;
+    private long firstChangeNumber;
     private long changeCount;
 
-    public PlacementFeed(RandomGenerator random) {
-        this.random = random;
-        revokeLeases();
+    PlacementFeed(int capacity) {
+        this.capacity = capacity;
+        digestHighs = new long[capacity];
+        digestLows = new long[capacity];
+        homes = new byte[capacity];
     }
 
-    /** Ends all leases, because the shard may no longer apply the departure of a customer that it has confirmed. */
-    public void revokeLeases() {
-        feedId = random.nextLong(1, Long.MAX_VALUE);
+    /** Continues at another position. Every earlier one is then followed by a gap. */
+    void restartAt(long newFeedId, long newChangeCount) {
+        feedId = newFeedId;
+        firstChangeNumber = newChangeCount;
+        changeCount = newChangeCount;
     }
 
-    public void addDeparture(Digest digest) {
+    LeaseQuery getPosition() {
+        return LeaseQuery.newBuilder()
+                .setFeedId(feedId)
+                .setChangeCount(changeCount)
+                .build();
+    }
+
+    void addDeparture(Digest digest) {
         addRehome(digest, DEPARTED);
     }
 
-    public void addRehome(Digest digest, int home) {
-        int index = (int) (changeCount++ % CAPACITY);
+    void addRehome(Digest digest, int home) {
+        int index = (int) (changeCount++ % capacity);
         digestHighs[index] = digest.high();
         digestLows[index] = digest.low();
         homes[index] = (byte) home;
+    }
+
+    void addChange(PlacementChange change) {
+        addRehome(
+                new Digest(change.getDigestHigh(), change.getDigestLow()),
+                change.hasHome() ? change.getHome() : DEPARTED);
     }
 
     LeaseRenewal.Builder renewLease(LeaseQuery query) {
@@ -48,12 +63,12 @@ public final class PlacementFeed {
                 LeaseRenewal.newBuilder().setFeedId(feedId).setChangeCount(changeCount);
         long knownCount = query.getChangeCount();
         if (query.getFeedId() != feedId
-                || knownCount < Math.max(0, changeCount - CAPACITY)
+                || knownCount < Math.max(firstChangeNumber, changeCount - capacity)
                 || knownCount > changeCount) {
             return renewal;
         }
         for (long number = knownCount; number < changeCount; number++) {
-            int index = (int) (number % CAPACITY);
+            int index = (int) (number % capacity);
             PlacementChange.Builder change = PlacementChange.newBuilder()
                     .setDigestHigh(digestHighs[index])
                     .setDigestLow(digestLows[index]);
