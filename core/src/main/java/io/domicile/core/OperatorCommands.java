@@ -1,6 +1,5 @@
 package io.domicile.core;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
@@ -11,23 +10,20 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
-import io.domicile.protocol.Json;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.WorkQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that address the shard instead of a customer. */
 final class OperatorCommands {
-    private static final ObjectMapper MAPPER = Json.createMapper();
-
     private final LocalShard localShard;
     private final Counters counters;
     private final ShardHealth health;
@@ -38,11 +34,13 @@ final class OperatorCommands {
     private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
     private final StatusScanner scanner;
+    private final TopologyEncoder topologyEncoder;
 
     OperatorCommands(
             LocalShard localShard,
             Counters counters,
             LoopScheduler scheduler,
+            WorkQueue computeQueue,
             ShardHealth health,
             RecordStore store,
             Partitions partitions,
@@ -59,10 +57,15 @@ final class OperatorCommands {
         this.holders = holders;
         this.recovery = recovery;
         this.driver = driver;
+        topologyEncoder = new TopologyEncoder(localShard, computeQueue);
         scanner = new StatusScanner(scheduler, partitions, customers, driver);
     }
 
     void execute(Request request, Role role, Consumer<Response.Builder> responder) {
+        if (request.hasGetTopology()) {
+            topologyEncoder.answerQuery(request.getGetTopology(), responder);
+            return;
+        }
         Response.Builder answer = runCommand(request, role);
         if (answer != null) {
             responder.accept(answer);
@@ -80,17 +83,6 @@ final class OperatorCommands {
 
     /** Returns null if the answer is the shard's status. */
     private Response.@Nullable Builder runCommand(Request request, Role role) {
-        if (request.hasGetTopology()) {
-            if (localShard.getJurisdiction().version()
-                    < request.getGetTopology().getMinVersion()) {
-                return Response.newBuilder().setTopologyJson("");
-            }
-            Topology topology = request.getGetTopology().getAcceptsNewMapFields()
-                    ? localShard.getTopology()
-                    : localShard.getTopology().withoutNewFields();
-            return Response.newBuilder()
-                    .setTopologyJson(MAPPER.valueToTree(topology).toString());
-        }
         if (request.hasRetireDisk()) {
             Holder disk = request.getRetireDisk();
             // A node sends only attestations that the catalog has recorded. Refusing one would merely postpone it.

@@ -231,6 +231,7 @@ final class ShardComponents {
                 localShard,
                 counters,
                 loopScheduler,
+                host.computeQueue(),
                 health,
                 store,
                 partitions,

@@ -79,7 +79,8 @@ public final class Requests {
         }
         return switch (command) {
             // A request without a known command is then refused as invalid.
-            case SCAN, PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, RENEW_LEASES, GET_NON_RESIDENTS, COMMAND_NOT_SET -> Permission.READ_DATA;
+            case SCAN, PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, RENEW_LEASES, GET_NON_RESIDENTS, COMMAND_NOT_SET ->
+                Permission.READ_DATA;
             case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
             case CREATE_CUSTOMER, REHOME, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;

@@ -1,11 +1,11 @@
 package io.domicile.storage;
 
-import io.domicile.protocol.codec.HeaderView;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;

@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,9 @@ public final class Acceptor {
     private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
     private static final ObjectMapper MAPPER = Json.createMapper();
 
+    private record EncodedTopology(Topology topology, boolean includesNewFields, ByteString json) {}
+
+    private volatile @Nullable EncodedTopology lastEncodedTopology;
     private final TlsContexts tls;
     private final TopologySource topologySource;
     private final ByteString clusterSecret;
@@ -203,12 +207,23 @@ public final class Acceptor {
         return Welcome.newBuilder().setFormatVersion(Connection.getFormatVersion(hello.getKind()));
     }
 
+    /** Encodes a topology once for all clients that start with it. */
+    @SuppressWarnings("ReferenceEquality") // The instance changes with the maps, and equals would compare every node.
+    private ByteString encodeTopology(Topology topology, boolean includesNewFields) {
+        EncodedTopology encoded = lastEncodedTopology;
+        if (encoded == null || encoded.topology() != topology || encoded.includesNewFields() != includesNewFields) {
+            String json = MAPPER.valueToTree(includesNewFields ? topology : topology.withoutNewFields())
+                    .toString();
+            encoded = new EncodedTopology(topology, includesNewFields, ByteString.copyFromUtf8(json));
+            lastEncodedTopology = encoded;
+        }
+        return encoded.json();
+    }
+
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
                 ? startWelcome(hello)
-                        .setTopologyJson(MAPPER.valueToTree(
-                                        hello.getAcceptsNewMapFields() ? topology : topology.withoutNewFields())
-                                .toString())
+                        .setTopologyJsonBytes(encodeTopology(topology, hello.getAcceptsNewMapFields()))
                         .setClusterSecret(clusterSecret)
                         .build()
                 : startWelcome(hello).build();

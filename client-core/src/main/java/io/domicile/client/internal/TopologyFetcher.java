@@ -27,18 +27,9 @@ final class TopologyFetcher {
     /** Without it, an idle client would not notice that all nodes in its map are being replaced. */
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(4_000);
 
-    /** A fetch transfers the topology only if the own map is newer, except that this often it renews the foreign ones. */
-    private static final long FULL_FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(60_000);
-
     private final class Fetch extends LinkCall {
-        private Fetch(ShardAddress target, long minVersion) {
-            super(
-                    Request.newBuilder()
-                            .setGetTopology(TopologyQuery.newBuilder()
-                                    .setAcceptsNewMapFields(true)
-                                    .setMinVersion(minVersion))
-                            .build(),
-                    target);
+        private Fetch(ShardAddress target, TopologyQuery.Builder query) {
+            super(Request.newBuilder().setGetTopology(query).build(), target);
         }
 
         @Override
@@ -65,14 +56,12 @@ final class TopologyFetcher {
     private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
     private long nextSearchNanos;
     private long nextRefreshNanos;
-    private long nextFullFetchNanos;
 
     TopologyFetcher(SharedTopology sharedTopology, LinkTable links, RandomGenerator random, long nowNanos) {
         this.sharedTopology = sharedTopology;
         this.links = links;
         this.random = random;
         nextSearchNanos = nowNanos;
-        nextFullFetchNanos = nowNanos + FULL_FETCH_INTERVAL_NANOS;
         nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
     }
 
@@ -143,11 +132,10 @@ final class TopologyFetcher {
 
     private void startFetch(Link link, long nowNanos) {
         isFetching = true;
-        boolean isFull = nowNanos - nextFullFetchNanos >= 0;
-        if (isFull) {
-            nextFullFetchNanos = nowNanos + FULL_FETCH_INTERVAL_NANOS;
-        }
-        link.enqueueCall(new Fetch(link.address, isFull ? 0 : links.getMapVersion() + 1), nowNanos);
+        TopologyQuery.Builder query =
+                TopologyQuery.newBuilder().setAcceptsNewMapFields(true).setMinVersion(links.getMapVersion() + 1);
+        sharedTopology.getTopology().jurisdictions().forEach(map -> query.putKnownVersions(map.name(), map.version()));
+        link.enqueueCall(new Fetch(link.address, query), nowNanos);
     }
 
     private void mergeJson(String json) {

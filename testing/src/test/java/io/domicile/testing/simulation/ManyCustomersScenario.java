@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.DigestFilter;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
@@ -24,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -175,13 +178,35 @@ final class ManyCustomersScenario {
         restartNodes(SETTINGS);
         SimulatedNode holder = script.getNode(EU, 0);
         holder.holdDown(true);
+        int erasedCount = CUSTOMER_COUNT * 3 / 8;
         callEach(
-                customers.subList(0, CUSTOMER_COUNT * 3 / 8),
+                customers.subList(0, erasedCount),
                 customer -> customer.createRequest().setStartMove(StartMove.getDefaultInstance()));
         holder.release();
         script.waitUntilSettled();
         script.waitUntil(() ->
                 holder.findShard(0).store.getCustomersWithUnfinishedMoves().isEmpty());
+        checkNonResidentFilter(holder, erasedCount);
+    }
+
+    /** The erased customers exceed the filter's first size. */
+    private void checkNonResidentFilter(SimulatedNode node, int erasedCount) {
+        Request request = Request.newBuilder()
+                .setGetNonResidents(Empty.getDefaultInstance())
+                .build();
+        script.waitUntil(() ->
+                script.await(script.askNode(node, request)).getNonResidents().hasFilter());
+        DigestFilter filter = DigestFilter.fromMessage(
+                script.await(script.askNode(node, request)).getNonResidents().getFilter());
+        Predicate<Customer> isMatched = customer ->
+                filter.mayContain(customer.digest().high(), customer.digest().low());
+
+        assertThat(customers.subList(0, erasedCount))
+                .filteredOn(customer -> script.cluster.scenario.topology().getPartition(customer.digest()) == 0)
+                .allMatch(isMatched);
+        assertThat(customers.subList(erasedCount, CUSTOMER_COUNT))
+                .filteredOn(isMatched)
+                .hasSizeLessThan((CUSTOMER_COUNT - erasedCount) / 100);
     }
 
     private static void replaceDisk(SimulatedNode node) {

@@ -269,11 +269,7 @@ enum PlantedBug {
     DEPARTURE_MISSING_FROM_PUBLISHED_FILTER(
             "core.residence.ResidencePublisher", "filter.addDeparture(digest);", "", Invariant.RESIDENCY),
     FILTER_WITHOUT_SCAN("core.residence.NonResidentFilter", "addDeparture(entry.digest());", "", Invariant.RESIDENCY),
-    FILTER_FROM_STALE_REPLICA(
-            List.of(
-                    new Edit("core.residence.ResidencePublisher", "|| !mayPublish(partition)", ""),
-                    new Edit("core.residence.NonResidentFilter", "|| !checkReadIndex()", "")),
-            Invariant.RESIDENCY),
+    FILTER_WITHOUT_READ_INDEX("core.residence.NonResidentFilter", "|| !checkReadIndex()", "", Invariant.RESIDENCY),
     FILTER_CONFIRMS_FOREIGN_ID(
             "client.internal.ResidenceFilters", "jurisdiction.equals(call.getIssuer())", "true", Invariant.RESIDENCY),
     FILTER_SURVIVES_GAP("client.internal.ResidenceFilters", "lease.getTag() == tag", "true", Invariant.RESIDENCY),

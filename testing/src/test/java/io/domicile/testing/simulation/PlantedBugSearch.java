@@ -21,6 +21,10 @@ import org.slf4j.LoggerFactory;
 final class PlantedBugSearch {
     /** These need a hundred seeds or more each once their recorded seeds are outdated. */
     static final List<PlantedBug> RARE_BUGS = List.of(
+            PlantedBug.SKIPPED_RESIDENCE_NOT_LISTED,
+            PlantedBug.FILTER_SURVIVES_GAP,
+            PlantedBug.COLLECTED_RENEWAL_WITHOUT_AGE,
+            PlantedBug.FILTER_WITHOUT_READ_INDEX,
             PlantedBug.LEASE_WITHOUT_TERM,
             PlantedBug.LEASE_WITHOUT_EXPIRY,
             PlantedBug.LEASE_IGNORES_SUSPENSION,
