@@ -96,8 +96,7 @@ enum ResidenceRace {
         SimulatedNode node = script.getNode(EU, 2);
         SimulatedDisk.Snapshot snapshot = node.getDevice().disk.takeSnapshot();
         script.waitForMove(createAndMoveCustomer(script), MoveState.MOVE_STATE_DONE);
-        script.cutLinks(
-                (from, to) -> !from.hostsClient && !to.hostsClient && (from == node.machine || to == node.machine));
+        script.cutLinks((from, to) -> from.region != to.region || from.jurisdiction != to.jurisdiction);
         node.holdDown(true);
         node.getDevice().disk.restoreSnapshot(snapshot);
         script.runForMillis(SETTLE_MILLIS);
