@@ -227,18 +227,7 @@ final class ShardComponents {
                 locator,
                 new LostHolders(localShard, incarnations),
                 recovery::receiveBorderMessage);
-        operatorCommands = new OperatorCommands(
-                localShard,
-                counters,
-                loopScheduler,
-                host.computeQueue(),
-                health,
-                store,
-                partitions,
-                customers,
-                holders,
-                recovery,
-                moveDriver);
+        operatorCommands = createOperatorCommands(host);
         requests = createRequestHandler(router, random);
         validator = new FrameValidator(partitions, borderInbox);
         peerInbox = createPeerInbox();
@@ -393,6 +382,21 @@ final class ShardComponents {
                         customers,
                         tickProposer),
                 operatorCommands::execute);
+    }
+
+    private OperatorCommands createOperatorCommands(Host host) {
+        return new OperatorCommands(
+                localShard,
+                counters,
+                loopScheduler,
+                host.computeQueue(),
+                health,
+                store,
+                partitions,
+                customers,
+                holders,
+                recovery,
+                moveDriver);
     }
 
     private PeerInbox createPeerInbox() {
