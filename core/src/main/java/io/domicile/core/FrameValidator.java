@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.merge.ListedCustomers;
 import io.domicile.core.merge.Positions;
+import io.domicile.core.merge.RequestedCustomers;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.BorderInbox;
 import io.domicile.core.partition.Partitions;
@@ -52,6 +53,7 @@ final class FrameValidator {
             case ERASURE_REQUEST ->
                 partitions.belongsToShard(
                         Positions.getDigest(message.getErasureRequest().getCustomer()));
+            case COPY_REQUEST -> RequestedCustomers.isValidRequest(message.getCopyRequest());
             case LIST_REPLY ->
                 ListedCustomers.isValidPage(message.getListReply())
                         && message.getListReply().getDetachedChangesList().stream()

@@ -72,7 +72,9 @@ public interface RecordStore extends AutoCloseable {
     record VerifiedSlice(long byteCount, boolean endsPass) {}
 
     /** The result of {@link #sortMutations}, which one import of the same store takes over. */
-    interface SortedMutations {}
+    interface SortedMutations {
+        long getSizeBytes();
+    }
 
     /** A replacement for all records of one customer, built in several steps and invisible until installed. */
     interface Import {

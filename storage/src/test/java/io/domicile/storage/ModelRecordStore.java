@@ -209,7 +209,12 @@ public final class ModelRecordStore implements RecordStore {
         customers.put(digest, new Customer(header, records, !clear && isCustomerDamaged(digest)));
     }
 
-    private record MutationList(List<StoredRecord> mutations) implements SortedMutations {}
+    private record MutationList(List<StoredRecord> mutations) implements SortedMutations {
+        @Override
+        public long getSizeBytes() {
+            return mutations.stream().mapToLong(StoredRecord::getSerializedSize).sum();
+        }
+    }
 
     @Override
     public SortedMutations sortMutations(Slice mutations) {

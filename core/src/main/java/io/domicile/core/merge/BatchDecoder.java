@@ -1,5 +1,6 @@
 package io.domicile.core.merge;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.stream.Batches;
 import io.domicile.core.stream.StreamReceiver;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -7,11 +8,15 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.CustomerChunks;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and sorts the records of one catch-up stream on another thread, so that the loop's work is per customer. */
@@ -19,13 +24,17 @@ final class BatchDecoder {
     /** Bounds the chunks that are decoded ahead of the import. */
     private static final int MAX_DECODED_CHUNKS = 16;
 
+    private static final int MAX_SHARED_PLACEMENTS = 256;
+
     /**
      * The result for one chunk of the stream. A fragment that completes no batch has no customers.
      *
-     * @param mutations one element for each of {@code customers}; null if the batch is malformed
+     * @param parts null if the batch is malformed
      */
-    record DecodedChunk(
-            List<CustomerChunk> customers, @Nullable List<RecordStore.SortedMutations> mutations) {}
+    record DecodedChunk(@Nullable List<Part> parts) {}
+
+    /** One customer's part of a batch. */
+    record Part(CustomerChunk chunk, RecordStore.SortedMutations mutations) {}
 
     private final RecordStore store;
     private final WorkQueue workQueue;
@@ -34,6 +43,10 @@ final class BatchDecoder {
     private final Runnable onDecoded;
     private final StreamReceiver<CopyReply> stream = new StreamReceiver<>();
     private final ArrayDeque<DecodedChunk> decodedChunks = new ArrayDeque<>();
+
+    /** Only tasks of {@link #workQueue} use it. */
+    private final Map<Placement, Placement> placements = new HashMap<>();
+
     private boolean isDecoding;
     private long takenCount;
 
@@ -85,13 +98,18 @@ final class BatchDecoder {
 
     private DecodedChunk decodeBatch(StreamReceiver.Batch<CopyReply> batch) {
         buffer.writeRawBytes(batch.mutations());
-        DecodedChunk decoded = decodeParts(batch.message().getChunksList(), buffer.getSlice());
-        buffer.clear();
-        return decoded;
+        try {
+            return decodeParts(
+                    CustomerChunks.parseFrom(batch.message().getEncodedChunks()).getChunksList(), buffer.getSlice());
+        } catch (InvalidProtocolBufferException _) {
+            return new DecodedChunk(null);
+        } finally {
+            buffer.clear();
+        }
     }
 
     private DecodedChunk decodeParts(List<CustomerChunk> customers, Slice batch) {
-        List<RecordStore.SortedMutations> mutations = new ArrayList<>(customers.size());
+        List<Part> parts = new ArrayList<>(customers.size());
         Slice part = new Slice();
         for (CustomerChunk customer : customers) {
             int offset = part.getEndOffset();
@@ -100,12 +118,26 @@ final class BatchDecoder {
                             ? null
                             : decodePart(customer, part.wrap(batch.getArray(), offset, customer.getMutationBytes()));
             if (decoded == null) {
-                return new DecodedChunk(customers, null);
+                return new DecodedChunk(null);
             }
-            mutations.add(decoded);
+            parts.add(new Part(sharePlacement(customer), decoded));
             customerIndex += customer.getUnavailable() || customer.hasHeader() ? 1 : 0;
         }
-        return new DecodedChunk(customers, mutations);
+        return new DecodedChunk(parts);
+    }
+
+    /** Most customers have one of a few placements, which then stay in the cache of the loop's core. */
+    private CustomerChunk sharePlacement(CustomerChunk chunk) {
+        if (!chunk.getHeader().hasPlacement()) {
+            return chunk;
+        }
+        if (placements.size() == MAX_SHARED_PLACEMENTS) {
+            placements.clear();
+        }
+        Placement shared = placements.computeIfAbsent(chunk.getHeader().getPlacement(), placement -> placement);
+        return chunk.toBuilder()
+                .setHeader(chunk.getHeader().toBuilder().setPlacement(shared))
+                .build();
     }
 
     /** Returns null if {@code part} is malformed. */
@@ -122,8 +154,10 @@ final class BatchDecoder {
         if (extents.isEmpty()) {
             return store.sortMutations(mutations);
         }
-        return customer.hasHeader() && !customer.getDelta() && customerIndex < request.getCustomersCount()
-                ? store.verifyExtents(Positions.getDigest(request.getCustomers(customerIndex)), extents, mutations)
+        return customer.hasHeader()
+                        && !customer.getDelta()
+                        && customerIndex < RequestedCustomers.countCustomers(request)
+                ? store.verifyExtents(RequestedCustomers.getDigest(request, customerIndex), extents, mutations)
                 : null;
     }
 }

@@ -23,7 +23,7 @@ final class CopyPriority {
     }
 
     static boolean isMergeRequest(CopyRequest request) {
-        return request.getCustomersCount() >= MIN_MERGE_CUSTOMER_COUNT;
+        return RequestedCustomers.countCustomers(request) >= MIN_MERGE_CUSTOMER_COUNT;
     }
 
     static WorkClass selectMergeClass(Partition partition, RemoteReplica peer) {

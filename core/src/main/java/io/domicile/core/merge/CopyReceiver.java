@@ -1,7 +1,5 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
@@ -16,15 +14,13 @@ import io.domicile.protocol.wire.CopyAcknowledgement;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
-import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.RecordStore;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,30 +37,17 @@ final class CopyReceiver {
     /** A timeout discards the open import, so it grows to half of the time that the import has taken, up to this. */
     static final long MAX_STREAM_TIMEOUT_MILLIS = 10_000;
 
-    private static final int CHUNK_BYTES_PER_REQUESTED_CUSTOMER = 64;
-    private static final int MIN_REQUEST_SIZE = 256;
-
-    /** A merge fills about two. */
-    private static final int MAX_QUEUED_REQUESTS = 3;
-
-    /** A request reads this many positions again. An older position is as safe, but can get records that are no longer needed. */
-    private static final int CURRENT_POSITION_COUNT = 32;
-
-    private record PendingCopy(RemoteReplica peer, long minSequence, CustomerPosition position) {}
-
     private record InFlightRequest(RemoteReplica peer, long session, CopyRequest request, BatchDecoder stream) {}
 
     private final LocalClock clock;
     private final Counters counters;
     private final ShardHealth health;
     private final Partition partition;
-    private final Customers customers;
     private final Repair repair;
     private final BiFunction<CopyRequest, Runnable, BatchDecoder> decoderFactory;
-    private final int requestSize;
     private final int slot;
     private final LoopScheduler.Task task;
-    private final LinkedHashMap<Digest, PendingCopy> pendingCopies = new LinkedHashMap<>();
+    private final CopyQueue queue;
     private final ReplyTimer replyTimer = new ReplyTimer();
     private WorkClass workClass = WorkClass.CATCH_UP;
     private long requestId;
@@ -79,6 +62,10 @@ final class CopyReceiver {
 
     private long importStartMillis;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchParts}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     /** {@code decoderFactory} takes a request, and the action that follows each result of its decoder. */
     CopyReceiver(
             MergeContext context,
@@ -89,8 +76,7 @@ final class CopyReceiver {
         clock = context.clock();
         counters = context.counters();
         health = context.health();
-        customers = context.customers();
-        requestSize = computeRequestSize(context.settings());
+        queue = new CopyQueue(context.customers(), repair);
         task = context.scheduler().createTask(WorkClass.CATCH_UP, this::runStep);
         this.partition = partition;
         this.repair = repair;
@@ -98,19 +84,8 @@ final class CopyReceiver {
         this.slot = slot;
     }
 
-    /** Returns the most customers that a request has. By default, the stream of that many small ones outlasts a round trip. */
-    static int computeRequestSize(ShardSettings settings) {
-        return Math.max(MIN_REQUEST_SIZE, settings.chunkBytes() / CHUNK_BYTES_PER_REQUESTED_CUSTOMER);
-    }
-
-    boolean isQueued(Digest digest) {
-        return pendingCopies.containsKey(digest);
-    }
-
-    void request(Digest digest, long minSequence, RemoteReplica peer) {
-        if (pendingCopies.size() < MAX_QUEUED_REQUESTS * requestSize) {
-            pendingCopies.computeIfAbsent(digest, _ -> new PendingCopy(peer, minSequence, createPosition(digest)));
-        }
+    CopyQueue getQueue() {
+        return queue;
     }
 
     void receiveReply(RemoteReplica from, CopyReply reply) {
@@ -127,7 +102,7 @@ final class CopyReceiver {
                             .setStream(data.getStream())
                             .setClosed(true));
         } else if (reply.getAborted()) {
-            closeStream();
+            closeStream(/* repeatsRemainder= */ true);
             flush();
         } else if (reply.getPaused()) {
             startStreamTimer();
@@ -155,63 +130,41 @@ final class CopyReceiver {
         }
         if (replyTimer.isExpired(clock.getNowMillis(), sent.peer().peer().getBacklogMillis())
                 || sent.session() != sent.peer().getSession()) {
-            sent.request().getCustomersList().stream()
-                    .skip(answeredCount)
-                    .forEach(position -> pendingCopies.remove(Positions.getDigest(position)));
-            closeStream();
+            closeStream(/* repeatsRemainder= */ false);
         } else if (isErasureDue) {
-            closeStream();
+            closeStream(/* repeatsRemainder= */ true);
         } else if (sent.stream().hasDecodedChunk()) {
             task.wakeTask();
         }
     }
 
     void flush() {
-        if (inFlight != null || pendingCopies.isEmpty()) {
-            return;
-        }
-        CopyRequest.Builder request = CopyRequest.newBuilder().setSlot(slot);
-        RemoteReplica peer = null;
-        int visitCount = 0;
-        Iterator<Map.Entry<Digest, PendingCopy>> iterator =
-                pendingCopies.entrySet().iterator();
-        while (iterator.hasNext() && request.getCustomersCount() < requestSize) {
-            Map.Entry<Digest, PendingCopy> entry = iterator.next();
-            Digest digest = entry.getKey();
-            PendingCopy pending = entry.getValue();
-            CustomerPosition position =
-                    visitCount++ < CURRENT_POSITION_COUNT ? createPosition(digest) : pending.position();
-            if ((position.getSequence() >= pending.minSequence() && !customers.isDamaged(digest))
-                    || !pending.peer().isReachable()) {
-                iterator.remove();
-            } else if (peer == null || peer.equals(pending.peer())) {
-                peer = pending.peer();
-                request.addCustomers(position)
-                        .setCheckExhaustion(request.getCheckExhaustion() || repair.isAdoptionPending(digest));
-            }
-        }
-        if (peer != null) {
-            CopyRequest built = request.setRequestId(++requestId).build();
+        CopyQueue.Attempt attempt = inFlight == null ? queue.startAttempt() : null;
+        if (attempt != null) {
+            RemoteReplica peer = attempt.peer();
+            CopyRequest request =
+                    attempt.request().setSlot(slot).setRequestId(++requestId).build();
             answeredCount = 0;
-            inFlight = new InFlightRequest(peer, peer.getSession(), built, decoderFactory.apply(built, task::wakeTask));
+            inFlight = new InFlightRequest(
+                    peer, peer.getSession(), request, decoderFactory.apply(request, task::wakeTask));
             replyTimer.start(clock.getNowMillis(), REQUEST_TIMEOUT_MILLIS);
-            peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(inFlight.request()));
+            peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(request));
         }
     }
 
     /** Makes the next tick end the stream if its queued chunks may hold contents of the customer, which a new generation has erased. */
     void eraseCustomer(Digest digest) {
-        InFlightRequest sent = inFlight;
-        if (sent != null
-                && isQueued(digest)
-                && sent.request().getCustomersList().stream()
-                        .skip(answeredCount)
-                        .anyMatch(position -> Positions.getDigest(position).equals(digest))) {
-            isErasureDue = true;
+        if (inFlight != null) {
+            CopyRequest request = inFlight.request();
+            isErasureDue |= RequestedCustomers.containsCustomer(
+                    request, answeredCount, RequestedCustomers.countCustomers(request), digest);
         }
     }
 
-    void closeStream() {
+    void closeStream(boolean repeatsRemainder) {
+        if (inFlight != null) {
+            queue.endAttempt(inFlight.request(), answeredCount, repeatsRemainder);
+        }
         isErasureDue = false;
         inFlight = null;
         task.cancelTask();
@@ -237,7 +190,7 @@ final class CopyReceiver {
             boolean isOpen = importBatch(sent, sent.stream().takeDecodedChunk());
             sendAcknowledgement(sent.peer(), createAcknowledgement(sent).setClosed(!isOpen));
             if (!isOpen) {
-                closeStream();
+                closeStream(/* repeatsRemainder= */ true);
                 flush();
                 return false;
             }
@@ -254,60 +207,64 @@ final class CopyReceiver {
 
     /** Returns whether the stream continues. */
     private boolean importBatch(InFlightRequest sent, BatchDecoder.DecodedChunk decoded) {
-        if (decoded.mutations() == null) {
+        List<BatchDecoder.Part> parts = decoded.parts();
+        if (parts == null) {
             return false;
         }
-        Iterator<RecordStore.SortedMutations> mutations = decoded.mutations().iterator();
-        for (CustomerChunk chunk : decoded.customers()) {
-            if (answeredCount == sent.request().getCustomersCount()) {
-                return false;
-            }
-            CustomerPosition position = sent.request().getCustomers(answeredCount);
-            repair.recordAnswer(partition, sent.peer(), position, chunk);
-            importChunk(position, chunk, mutations.next());
-            if (chunk.getUnavailable() || chunk.hasHeader()) {
-                answeredCount++;
-            } else if (importing == null) {
-                // A tombstone covers the rest of this customer.
+        prefetchParts(parts);
+        CopyRequest request = sent.request();
+        int customerCount = RequestedCustomers.countCustomers(request);
+        for (BatchDecoder.Part part : parts) {
+            if (answeredCount == customerCount || !importPart(sent, part.chunk(), part.mutations())) {
                 return false;
             }
         }
-        return answeredCount < sent.request().getCustomersCount();
+        return answeredCount < customerCount;
     }
 
-    private CustomerPosition createPosition(Digest digest) {
-        CustomerPosition position = Positions.create(digest, customers.getUselessSequence(digest));
-        DeltaBase base = position.getSequence() == 0 ? null : customers.findDeltaBase(digest);
-        return base == null ? position : position.toBuilder().setBase(base).build();
+    /** Another core has written these objects. In one loop, their cache misses overlap. */
+    private void prefetchParts(List<BatchDecoder.Part> parts) {
+        for (BatchDecoder.Part part : parts) {
+            CustomerHeader header = part.chunk().getHeader();
+            prefetchSink += header.getSequence()
+                    + header.getPlacement().getHome()
+                    + part.mutations().getSizeBytes();
+        }
     }
 
-    private boolean beginImport(Digest digest, CustomerPosition position, CustomerChunk chunk) {
+    private boolean beginImport(Digest digest, CopyRequest request, CustomerChunk chunk) {
         importStartMillis = clock.getRecentMillis();
+        DeltaBase base = RequestedCustomers.findBase(request, answeredCount);
         if (!chunk.getDelta()) {
             counters.count(Counter.EXTENT_COPIES_RECEIVED, chunk.getExtentBytes() > 0 ? 1 : 0);
-            counters.count(Counter.DELTAS_UNAVAILABLE, position.hasBase() && chunk.getExtentBytes() == 0 ? 1 : 0);
+            counters.count(Counter.DELTAS_UNAVAILABLE, base != null && chunk.getExtentBytes() == 0 ? 1 : 0);
             return partition.getApplier().beginImport(digest, chunk.getGeneration());
         }
         counters.count(Counter.DELTAS_RECEIVED);
-        return position.hasBase()
-                && position.getBase().getGeneration() == chunk.getGeneration()
-                && partition.getApplier().beginDeltaImport(digest, position.getBase());
+        return base != null
+                && base.getGeneration() == chunk.getGeneration()
+                && partition.getApplier().beginDeltaImport(digest, base);
     }
 
-    private void importChunk(CustomerPosition position, CustomerChunk chunk, RecordStore.SortedMutations mutations) {
-        Digest digest = Positions.getDigest(position);
+    /** Returns false if a tombstone covers the rest of the customer. */
+    private boolean importPart(InFlightRequest sent, CustomerChunk chunk, RecordStore.SortedMutations mutations) {
+        Digest digest = RequestedCustomers.getDigest(sent.request(), answeredCount);
+        repair.recordAnswer(
+                partition, sent.peer(), digest, RequestedCustomers.getSequence(sent.request(), answeredCount), chunk);
         boolean accepted = !chunk.getUnavailable()
-                && (digest.equals(importing) || beginImport(digest, position, chunk))
+                && (digest.equals(importing) || beginImport(digest, sent.request(), chunk))
                 && partition.getApplier().addToImport(digest, mutations);
         importing = accepted && !chunk.hasHeader() ? digest : null;
         if (importing == null) {
-            pendingCopies.remove(digest);
+            answeredCount++;
+            queue.removeCustomer(digest);
         }
         if (!accepted) {
             partition.getApplier().discardImport(digest);
         } else if (chunk.hasHeader()) {
             partition.getApplier().installImport(digest, chunk.getHeader());
         }
+        return accepted || chunk.getUnavailable() || chunk.hasHeader();
     }
 
     private StreamAcknowledgement.Builder createAcknowledgement(InFlightRequest sent) {

@@ -20,15 +20,14 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.CopyReply;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CustomerChunk;
+import io.domicile.protocol.wire.CustomerChunks;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.CustomerPosition;
+import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +129,7 @@ final class CopySender {
                 ? nextCustomerIndex
                 : retainedBatches.element().firstCustomerIndex();
         if (request != null
-                && request.getCustomersList().subList(firstIndex, extentReads.getEndIndex()).stream()
-                        .anyMatch(position -> position.getDigestLow() == digest.low())) {
+                && RequestedCustomers.containsCustomer(request, firstIndex, extentReads.getEndIndex(), digest)) {
             counters.count(Counter.COPY_STREAMS_ABORTED);
             closeStream();
             sendReply(createUnnumberedReply(request).setAborted(true).build());
@@ -219,16 +217,15 @@ final class CopySender {
     private void readBatch(CopyRequest request) {
         int firstCustomerIndex = nextCustomerIndex;
         lastScanChunkIndex = isSendingChangedKeys() ? lastScanChunkIndex : stream.getNextIndex();
-        List<CustomerChunk> chunks = new ArrayList<>();
+        CustomerChunks.Builder chunks = CustomerChunks.newBuilder();
         Set<Digest> uncommitted = request.getCheckExhaustion() ? partition.listUncommittedCustomers() : Set.of();
         int metadataBytes = 0;
         int scanCount = 0;
         do {
-            CustomerPosition position = request.getCustomers(nextCustomerIndex);
-            CustomerChunk chunk = readChunkOrDamage(position)
-                    .setExhausted(request.getCheckExhaustion() && isExhausted(position, uncommitted))
+            CustomerChunk chunk = readChunkOrDamage(request)
+                    .setExhausted(request.getCheckExhaustion() && isExhausted(request, nextCustomerIndex, uncommitted))
                     .build();
-            chunks.add(chunk);
+            chunks.addChunks(chunk);
             metadataBytes += chunk.getSerializedSize();
             scanCount += chunk.getExtentBytes() == 0 ? 1 : 0;
         } while (openExport == null
@@ -245,7 +242,10 @@ final class CopySender {
                         .setSlot(request.getSlot())
                         .setData(data)
                         .setOutpaced(isSendingChangedKeys() && data.getIndex() > 2 * lastScanChunkIndex)
-                        .addAllChunks(data.getIncomplete() ? List.of() : chunks)
+                        .setEncodedChunks(
+                                data.getIncomplete()
+                                        ? ByteString.EMPTY
+                                        : chunks.build().toByteString())
                         .build());
         retainedBatches.add(new RetainedBatch(firstCustomerIndex, stream.getNextIndex()));
         batch.clear();
@@ -260,10 +260,9 @@ final class CopySender {
             if (extentReads.mayHaveExtents(index)) {
                 continue;
             }
-            CustomerPosition position = request.getCustomers(index);
-            Export.Base base = findBase(position);
+            Export.Base base = findBase(request, index);
             remainingBytes -= customers.tryScan(
-                    Positions.getDigest(position),
+                    RequestedCustomers.getDigest(request, index),
                     ByteString.EMPTY,
                     base == null ? 0 : base.version() + 1,
                     remainingBytes);
@@ -272,32 +271,34 @@ final class CopySender {
 
     private void reportExhaustion(CopyRequest request) {
         Set<Digest> uncommitted = partition.listUncommittedCustomers();
-        CopyReply.Builder reply = createUnnumberedReply(request);
-        for (CustomerPosition position : request.getCustomersList()) {
-            reply.addChunksBuilder().setUnavailable(true).setExhausted(isExhausted(position, uncommitted));
+        CustomerChunks.Builder chunks = CustomerChunks.newBuilder();
+        for (int index = 0; index < RequestedCustomers.countCustomers(request); index++) {
+            chunks.addChunksBuilder().setUnavailable(true).setExhausted(isExhausted(request, index, uncommitted));
         }
-        sendReply(reply.build());
+        sendReply(createUnnumberedReply(request)
+                .setEncodedChunks(chunks.build().toByteString())
+                .build());
     }
 
-    /** Returns whether this replica cannot get intact records past {@code position}, even with the requester's copy. */
-    private boolean isExhausted(CustomerPosition position, Set<Digest> uncommitted) {
-        Digest digest = Positions.getDigest(position);
+    /** Returns whether this replica cannot get intact records past the requester's, even with the requester's copy. */
+    private boolean isExhausted(CopyRequest request, int index, Set<Digest> uncommitted) {
+        Digest digest = RequestedCustomers.getDigest(request, index);
+        long requesterSequence = RequestedCustomers.getSequence(request, index);
         Damage damage = customers.findDamage(digest);
         if (damage != null) {
-            return damage.getBaseSequence() > position.getSequence();
+            return damage.getBaseSequence() > requesterSequence;
         }
         long sequence = customers.getHeader(digest).getSequence();
         return !uncommitted.contains(digest)
-                && (sequence == position.getSequence()
-                        || (sequence < position.getSequence() && !partition.isHeld(digest)));
+                && (sequence == requesterSequence || (sequence < requesterSequence && !partition.isHeld(digest)));
     }
 
-    private CustomerChunk.Builder readChunkOrDamage(CustomerPosition position) {
-        Digest digest = Positions.getDigest(position);
+    private CustomerChunk.Builder readChunkOrDamage(CopyRequest request) {
+        Digest digest = RequestedCustomers.getDigest(request, nextCustomerIndex);
         int startOffset = batch.getLength();
         try {
             if (!customers.isDamaged(digest)) {
-                return readChunk(digest, position).setMutationBytes(batch.getLength() - startOffset);
+                return readChunk(digest, request).setMutationBytes(batch.getLength() - startOffset);
             }
         } catch (DamagedCustomerException _) {
             // The store has just marked the customer.
@@ -307,10 +308,10 @@ final class CopySender {
         return CustomerChunk.newBuilder().setUnavailable(true).setDamagedHeader(customers.getHeader(digest));
     }
 
-    private CustomerChunk.Builder readChunk(Digest digest, CustomerPosition position) {
+    private CustomerChunk.Builder readChunk(Digest digest, CopyRequest request) {
         CustomerHeader header = customers.getHeader(digest);
         counters.count(Counter.COPIES_CONTINUED, openExport != null ? 1 : 0);
-        if (openExport == null && header.getSequence() > position.getSequence()) {
+        if (openExport == null && header.getSequence() > RequestedCustomers.getSequence(request, nextCustomerIndex)) {
             int extentBytes = extentReads.tryWriteRecords(nextCustomerIndex, batch);
             if (extentBytes > 0) {
                 return CustomerChunk.newBuilder()
@@ -318,7 +319,7 @@ final class CopySender {
                         .setExtentBytes(extentBytes)
                         .setHeader(header);
             }
-            openExport = customers.openExport(digest, findBase(position));
+            openExport = customers.openExport(digest, findBase(request, nextCustomerIndex));
         }
         Export export = openExport;
         if (export == null || !export.isOpen()) {
@@ -336,18 +337,20 @@ final class CopySender {
     }
 
     /** Returns null if the requester needs all records. */
-    private Export.@Nullable Base findBase(CustomerPosition position) {
-        Digest digest = Positions.getDigest(position);
+    private Export.@Nullable Base findBase(CopyRequest request, int index) {
+        Digest digest = RequestedCustomers.getDigest(request, index);
+        DeltaBase base = RequestedCustomers.findBase(request, index);
+        if (base == null) {
+            return null;
+        }
         // A recovery can commit discarded entries. A requester that has applied them has no earlier state of these
         // records.
         boolean mayHaveDiverged = partition.isRecovering()
                 || partition.isReconciling()
                 || Floors.spansRecovery(
-                        position.getBase().getVersion(),
-                        customers.getHeader(digest).getVersion());
-        return position.hasBase() && !mayHaveDiverged && customers.hasDelta(digest, position.getBase())
-                ? new Export.Base(
-                        position.getBase().getSequence(), position.getBase().getVersion(), null)
+                        base.getVersion(), customers.getHeader(digest).getVersion());
+        return !mayHaveDiverged && customers.hasDelta(digest, base)
+                ? new Export.Base(base.getSequence(), base.getVersion(), null)
                 : null;
     }
 

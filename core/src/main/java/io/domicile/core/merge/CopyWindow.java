@@ -26,11 +26,16 @@ final class CopyWindow {
     }
 
     boolean isQueued(Digest digest) {
-        return getReceiver(digest).isQueued(digest);
+        return getReceiver(digest).getQueue().containsSingleCopy(digest);
     }
 
     void request(Digest digest, long minSequence, RemoteReplica peer) {
-        getReceiver(digest).request(digest, minSequence, peer);
+        getReceiver(digest).getQueue().addSingleCopy(digest, minSequence, peer);
+    }
+
+    /** The request may get only customers of {@code slot}. */
+    void addBulkRequest(int slot, BulkRequest request) {
+        receivers.get(slot).getQueue().addBulkRequest(request);
     }
 
     void receiveReply(RemoteReplica from, CopyReply reply) {
@@ -42,7 +47,7 @@ final class CopyWindow {
     }
 
     void closeStreams() {
-        receivers.forEach(CopyReceiver::closeStream);
+        receivers.forEach(receiver -> receiver.closeStream(/* repeatsRemainder= */ false));
     }
 
     void tick() {

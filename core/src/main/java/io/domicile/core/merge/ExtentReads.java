@@ -2,7 +2,6 @@ package io.domicile.core.merge;
 
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.CopyRequest;
-import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.storage.ExtentBatch;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
@@ -50,19 +49,18 @@ final class ExtentReads {
     }
 
     boolean mayStartRead(CopyRequest request) {
-        return endIndex < request.getCustomersCount() && reads.size() < MAX_READ_COUNT;
+        return endIndex < RequestedCustomers.countCustomers(request) && reads.size() < MAX_READ_COUNT;
     }
 
     void startRead(CopyRequest request) {
         Read read = new Read(store.createExtentBatch(), endIndex);
         int maxBytesWithBase = Math.min(MAX_BYTES_INSTEAD_OF_DELTA, chunkBytes / CHUNK_DIVISOR_INSTEAD_OF_DELTA);
         int totalBytes = 0;
-        while (endIndex < request.getCustomersCount()
+        while (endIndex < RequestedCustomers.countCustomers(request)
                 && read.customerCount < MAX_CUSTOMERS_PER_READ
                 && totalBytes < chunkBytes) {
-            CustomerPosition position = request.getCustomers(endIndex++);
-            int byteCount = read.batch.addCustomer(
-                    Positions.getDigest(position), position.hasBase() ? maxBytesWithBase : chunkBytes);
+            int maxBytes = RequestedCustomers.findBase(request, endIndex) != null ? maxBytesWithBase : chunkBytes;
+            int byteCount = read.batch.addCustomer(RequestedCustomers.getDigest(request, endIndex++), maxBytes);
             read.selectedCustomers.set(read.customerCount++, byteCount > 0);
             totalBytes += byteCount;
         }

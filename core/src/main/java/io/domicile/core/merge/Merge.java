@@ -10,8 +10,6 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.DetachedChange;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.storage.RecordStore.IndexEntry;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +126,7 @@ final class Merge {
 
     void cancelSteps() {
         task.cancelTask();
+        missing.cancelRequests();
     }
 
     /** Adopts the applied indexes and the hybrid time that the peer had before its first page. The copies must be durable. */
@@ -198,11 +197,7 @@ final class Merge {
             return false;
         }
         int endIndex = Math.min(nextEntryIndex + STEP_CUSTOMER_COUNT, ListedCustomers.countEntries(page));
-        LongList digestHighs = new LongArrayList(endIndex - nextEntryIndex);
-        for (int index = nextEntryIndex; index < endIndex; index++) {
-            digestHighs.add(ListedCustomers.getEntry(page, index).digest().high());
-        }
-        context.customers().getStore().prefetchHeaders(digestHighs);
+        missing.prefetchCustomers(index -> ListedCustomers.getEntry(page, index), nextEntryIndex, endIndex);
         while (nextEntryIndex < endIndex) {
             missing.addCustomer(ListedCustomers.getEntry(page, nextEntryIndex++));
         }

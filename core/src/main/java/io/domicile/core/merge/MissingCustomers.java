@@ -5,23 +5,46 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.RecordStore.IndexEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Requests the copies of one merge, and tracks each until this replica has the listed sequence number. */
 final class MissingCustomers {
     /** Once this fraction of the limit had to be requested again at one time, all copies come from the listing peer. */
     private static final int FAILED_COPY_DIVISOR = 16;
 
+    /** By default, the stream of a full request for small customers outlasts a round trip. */
+    private static final int CHUNK_BYTES_PER_REQUESTED_CUSTOMER = 64;
+
+    private static final int MIN_REQUEST_SIZE = 256;
+
     private final Customers customers;
     private final Partition partition;
     private final CopyWindow window;
     private final RemoteReplica peer;
     private final Predicate<Digest> isStalled;
+    private final LongList prefetchedDigestHighs = new LongArrayList();
     private final int maxCount;
+    private final int requestSize;
 
-    /** The customers that were requested once. */
-    private final ArrayDeque<IndexEntry> requested = new ArrayDeque<>();
+    /** The requests whose results are yet to be checked, oldest first. */
+    private final List<BulkRequest> requests = new ArrayList<>();
+
+    private final @Nullable BulkRequest[] lastRequestsBySlot = new BulkRequest[CopyWindow.SLOT_COUNT];
+
+    /** A request that has ended, and whose customers before {@link #checkedCount} were checked. */
+    private @Nullable BulkRequest checkedRequest;
+
+    private int checkedCount;
+
+    /** The customers of all {@link #requests}. */
+    private int requestedCount;
 
     /** The customers whose first request has not delivered them. */
     private final ArrayDeque<IndexEntry> failed = new ArrayDeque<>();
@@ -39,8 +62,9 @@ final class MissingCustomers {
             RemoteReplica peer,
             Predicate<Digest> isStalled) {
         customers = context.customers();
+        requestSize = Math.max(MIN_REQUEST_SIZE, context.settings().chunkBytes() / CHUNK_BYTES_PER_REQUESTED_CUSTOMER);
         // Each slot has its next request ready when a stream ends.
-        maxCount = 2 * CopyWindow.SLOT_COUNT * CopyReceiver.computeRequestSize(context.settings());
+        maxCount = 2 * CopyWindow.SLOT_COUNT * requestSize;
         this.partition = partition;
         this.window = window;
         this.peer = peer;
@@ -48,11 +72,11 @@ final class MissingCustomers {
     }
 
     boolean isEmpty() {
-        return requested.isEmpty() && failed.isEmpty();
+        return requests.isEmpty() && failed.isEmpty();
     }
 
     boolean isFull() {
-        return requested.size() + failed.size() >= maxCount;
+        return requestedCount + failed.size() >= maxCount;
     }
 
     boolean isBlockedByDamage() {
@@ -62,28 +86,49 @@ final class MissingCustomers {
     /** Requests a copy, unless this replica has reached {@code listed}. */
     void addCustomer(IndexEntry listed) {
         if (isMissing(listed)) {
-            window.request(listed.digest(), listed.sequence(), selectSource(listed.digest()));
-            requested.add(listed);
+            getOpenRequest(CopyWindow.selectSlot(listed.digest())).addCustomer(listed, customers);
+            requestedCount++;
         }
     }
 
     /** Visits up to {@code limit} customers whose first request has ended. Returns false if there was none. */
     boolean removeAnsweredCustomers(int limit) {
-        for (int count = 0; count < limit; count++) {
-            IndexEntry next = requested.peek();
-            if (next == null) {
-                return count > 0;
+        for (int index = 0; checkedRequest == null && index < requests.size(); index++) {
+            checkedRequest = requests.get(index).hasEnded() ? requests.get(index) : null;
+        }
+        BulkRequest request = checkedRequest;
+        if (request == null) {
+            return false;
+        }
+        int endIndex = Math.min(checkedCount + limit, request.getCustomerCount());
+        prefetchCustomers(request::getListedEntry, checkedCount, endIndex);
+        for (; checkedCount < endIndex; checkedCount++) {
+            if (isMissing(request.getListedEntry(checkedCount))) {
+                failed.add(request.getListedEntry(checkedCount));
             }
-            if (isMissing(next)) {
-                if (window.isQueued(next.digest()) && !isStalled.test(next.digest())) {
-                    return count > 0;
-                }
-                failed.add(next);
-                usesOtherReplica &= failed.size() <= maxCount / FAILED_COPY_DIVISOR;
-            }
-            requested.remove();
+        }
+        usesOtherReplica &= failed.size() <= maxCount / FAILED_COPY_DIVISOR;
+        if (endIndex == request.getCustomerCount()) {
+            requests.remove(request);
+            requestedCount -= endIndex;
+            checkedRequest = null;
+            checkedCount = 0;
         }
         return true;
+    }
+
+    /** Loads the headers of the entries from {@code fromIndex} to {@code toIndex} into the CPU cache. */
+    void prefetchCustomers(IntFunction<IndexEntry> entries, int fromIndex, int toIndex) {
+        prefetchedDigestHighs.clear();
+        for (int index = fromIndex; index < toIndex; index++) {
+            prefetchedDigestHighs.add(entries.apply(index).digest().high());
+        }
+        customers.getStore().prefetchHeaders(prefetchedDigestHighs);
+    }
+
+    /** Drops the requests that were not sent. */
+    void cancelRequests() {
+        requests.forEach(BulkRequest::endRequest);
     }
 
     /** Makes the failed customers due, unless the last round is still in progress. */
@@ -118,9 +163,20 @@ final class MissingCustomers {
         }
     }
 
+    private BulkRequest getOpenRequest(int slot) {
+        BulkRequest request = lastRequestsBySlot[slot];
+        if (request == null || !request.acceptsCustomers() || request.getCustomerCount() == requestSize) {
+            request = new BulkRequest(selectSource(slot));
+            lastRequestsBySlot[slot] = request;
+            requests.add(request);
+            window.addBulkRequest(slot, request);
+        }
+        return request;
+    }
+
     /** Half of the slots copy from another replica, which nearly always has the listed state too. */
-    private RemoteReplica selectSource(Digest digest) {
-        if (usesOtherReplica && CopyWindow.selectSlot(digest) % 2 == 1) {
+    private RemoteReplica selectSource(int slot) {
+        if (usesOtherReplica && slot % 2 == 1) {
             for (RemoteReplica other : partition.getReplicas().getListedOthers()) {
                 if (other.id() != peer.id() && other.peer().isHealthy()) {
                     return other;

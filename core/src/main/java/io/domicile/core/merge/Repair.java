@@ -15,7 +15,6 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerChunk;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.CustomerPosition;
 import io.domicile.protocol.wire.Residence;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,8 +68,8 @@ final class Repair {
     }
 
     /** Notes what a peer has answered to a request for the customer. */
-    void recordAnswer(Partition partition, RemoteReplica from, CustomerPosition requested, CustomerChunk chunk) {
-        Digest digest = Positions.getDigest(requested);
+    void recordAnswer(
+            Partition partition, RemoteReplica from, Digest digest, long requestedSequence, CustomerChunk chunk) {
         Damage damage = customers.findDamage(digest);
         if (damage != null) {
             boolean wasUnrepairable = damage.isUnrepairable();
@@ -93,7 +92,7 @@ final class Repair {
         }
         Adoption adoption = adoptions.get(digest);
         if (adoption != null && chunk.getExhausted()) {
-            adoption.exhaustedSequences().put(from.id(), requested.getSequence());
+            adoption.exhaustedSequences().put(from.id(), requestedSequence);
         } else if (adoption != null) {
             adoption.exhaustedSequences().remove(from.id());
         }

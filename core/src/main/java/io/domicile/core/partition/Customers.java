@@ -5,6 +5,7 @@ import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ public final class Customers {
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+    private static final List<CustomerHeader> INITIAL_HEADERS_BY_HOME = IntStream.range(0, Topology.REGION_COUNT)
+            .mapToObj(home -> CustomerHeader.newBuilder()
+                    .setPlacement(Placement.newBuilder().setHome(home))
+                    .build())
+            .toList();
 
     private final RecordStore store;
     private final SteadyClock steadyClock;
@@ -49,7 +57,7 @@ public final class Customers {
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
-    private final HeaderView sequenceHeader = new HeaderView();
+    private final HeaderView storedHeader = new HeaderView();
     private long retainedBytes;
     private boolean hasNewRepair;
 
@@ -113,15 +121,17 @@ public final class Customers {
 
     /** Returns the header; for an unknown customer, one with sequence 0 that names the initial owner. The catalog always exists. */
     public CustomerHeader getHeader(Digest digest) {
-        CustomerHeader header = store.getHeader(digest);
-        if (header == null) {
-            Placement.Builder placement = Placement.newBuilder().setHome(digest.getInitialHome());
-            if (digest.isCatalog()) {
-                placement.setResidence(Residence.RESIDENCE_RESIDENT).setPinned(true);
-            }
-            return CustomerHeader.newBuilder().setPlacement(placement).build();
+        if (store.readHeader(digest.high(), digest.low(), storedHeader)) {
+            return storedHeader.toMessage();
         }
-        return header;
+        CustomerHeader initial = INITIAL_HEADERS_BY_HOME.get(digest.getInitialHome());
+        return digest.isCatalog()
+                ? initial.toBuilder()
+                        .setPlacement(initial.getPlacement().toBuilder()
+                                .setResidence(Residence.RESIDENCE_RESIDENT)
+                                .setPinned(true))
+                        .build()
+                : initial;
     }
 
     /** Copies the result of {@link #getHeader} to {@code target}. */
@@ -133,7 +143,7 @@ public final class Customers {
 
     /** Returns the sequence number of {@link #getHeader}. */
     public long getSequence(Digest digest) {
-        return store.readHeader(digest.high(), digest.low(), sequenceHeader) ? sequenceHeader.getSequence() : 0;
+        return store.readHeader(digest.high(), digest.low(), storedHeader) ? storedHeader.getSequence() : 0;
     }
 
     /** Reads about {@code maxBytes} of records from {@code fromKey} on as a trial, and returns their size. */

@@ -35,15 +35,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies changes, imports and removals on the shard's thread. {@link RecordStore} specifies the methods. */
 final class RecordWriter {
-    private record SortedMemtable(@Nullable ExtentImage image, Memtable memtable)
-            implements RecordStore.SortedMutations {}
+    private record SortedMemtable(
+            @Nullable ExtentImage image, @Nullable Memtable memtable) implements RecordStore.SortedMutations {
+        @Override
+        public long getSizeBytes() {
+            return (image == null ? 0 : image.getLengthBytes()) + (memtable == null ? 0 : memtable.getEncodedBytes());
+        }
+    }
 
     private final CustomerIndex index;
     private final HeaderCache headerCache;
     private final ChangeBuffer buffer;
     private final DamageTracker damage;
     private final PendingErasures erasures;
+
+    /** Those that have had records in their memtable. */
     private final Set<Changes> openImports = new LinkedHashSet<>();
+
     private final RecordCache cache;
     private final DeletedRanges deletedRanges;
     private final Spiller spiller;
@@ -96,7 +104,8 @@ final class RecordWriter {
 
     RecordStore.@Nullable SortedMutations verifyExtents(Digest digest, Slice extents, Slice mutations) {
         return ExtentImage.isIntact(extents, digest)
-                ? new SortedMemtable(new ExtentImage(extents, pageBytes), createMemtable(mutations))
+                ? new SortedMemtable(
+                        new ExtentImage(extents, pageBytes), mutations.isEmpty() ? null : createMemtable(mutations))
                 : null;
     }
 
@@ -220,7 +229,9 @@ final class RecordWriter {
             hasUnversionedRecord = changes.memtable.hasUnversionedRecord();
             this.changes = changes;
             changes.customer.addPin();
-            openImports.add(changes);
+            if (!changes.memtable.isEmpty()) {
+                openImports.add(changes);
+            }
         }
 
         @Override
@@ -236,6 +247,10 @@ final class RecordWriter {
             if (sorted.image != null) {
                 buffer.addImage(open, sorted.image);
             }
+            if (sorted.memtable == null) {
+                return;
+            }
+            openImports.add(open);
             buffer.addMutations(open, sorted.memtable);
             hasUnversionedRecord |= open.memtable.hasUnversionedRecord();
             if (open.image == null && open.memtable.getMemoryBytes() >= spillBytes) {
@@ -273,7 +288,10 @@ final class RecordWriter {
 
         private Changes endImport() {
             Changes open = getOpenChanges();
-            openImports.remove(open);
+            // The first identity hash of an object is slow.
+            if (!openImports.isEmpty()) {
+                openImports.remove(open);
+            }
             changes = null;
             return open;
         }
