@@ -241,6 +241,9 @@ public interface RecordStore extends AutoCloseable {
     /** Starts an import. A customer has at most one, which the caller ends before the generation passes it. */
     Import beginImport(Digest digest, int generation);
 
+    /** Returns whether enough installed imports wait to be written, so that a copy of many customers should pause. */
+    boolean hasImportBacklog();
+
     /** Returns false if the customer is absent or damaged, or has a large import that awaits a checkpoint. */
     boolean acceptsDelta(Digest digest);
 

@@ -232,6 +232,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public boolean hasImportBacklog() {
+        return false;
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return createImport(digest, true);
     }

@@ -43,6 +43,7 @@ final class CopyReceiver {
     private final Counters counters;
     private final ShardHealth health;
     private final Partition partition;
+    private final RecordStore store;
     private final Repair repair;
     private final BiFunction<CopyRequest, Runnable, BatchDecoder> decoderFactory;
     private final int slot;
@@ -76,6 +77,7 @@ final class CopyReceiver {
         clock = context.clock();
         counters = context.counters();
         health = context.health();
+        store = context.customers().getStore();
         queue = new CopyQueue(context.customers(), repair);
         task = context.scheduler().createTask(WorkClass.CATCH_UP, this::runStep);
         this.partition = partition;
@@ -200,9 +202,12 @@ final class CopyReceiver {
     }
 
     private boolean mustWaitForDisk(InFlightRequest sent) {
+        if (CopyPriority.isMergeRequest(sent.request()) && store.hasImportBacklog()) {
+            return true;
+        }
         return workClass == WorkClass.CATCH_UP
                 ? health.isCheckpointLagging()
-                : (importing != null || CopyPriority.isMergeRequest(sent.request())) && health.isBacklogged();
+                : importing != null && health.isBacklogged();
     }
 
     /** Returns whether the stream continues. */

@@ -392,7 +392,9 @@ public final class Customers {
 
     /** Drops everything that was derived from the customer's records, which are being replaced. */
     private void forgetRecords(Digest digest) {
-        listObservers(digest).forEach(ChangeObserver::close);
+        if (observedCounts.containsKey(digest.low())) {
+            listObservers(digest).forEach(ChangeObserver::close);
+        }
         hasNewRepair |= isDamaged(digest);
         Damage damage = damages.remove(digest);
         if (damage != null) {

@@ -337,6 +337,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean hasImportBacklog() {
+        return importWriter.hasBacklog();
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return writer.beginImport(digest, generation);
     }

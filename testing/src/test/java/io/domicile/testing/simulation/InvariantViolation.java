@@ -11,6 +11,7 @@ final class InvariantViolation extends AssertionError {
         REPLICAS_AGREE,
         COMMIT_TIME,
         CLOSED_TIME,
+        MERGE,
         DURABILITY,
         RESIDENCY,
         NO_CONTENTS_IN_LOGS,

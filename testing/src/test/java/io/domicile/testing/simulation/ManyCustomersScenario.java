@@ -101,6 +101,7 @@ final class ManyCustomersScenario {
         restartNodes(SETTINGS);
         assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
         callEach(
+                script,
                 customers,
                 customer -> customer.createRequest()
                         .setCreateCustomer(CreateCustomer.newBuilder()
@@ -180,6 +181,7 @@ final class ManyCustomersScenario {
         holder.holdDown(true);
         int erasedCount = CUSTOMER_COUNT * 3 / 8;
         callEach(
+                script,
                 customers.subList(0, erasedCount),
                 customer -> customer.createRequest().setStartMove(StartMove.getDefaultInstance()));
         holder.release();
@@ -235,23 +237,25 @@ final class ManyCustomersScenario {
                 .setKey(ByteString.copyFromUtf8(key))
                 .setValue(ByteString.copyFromUtf8("v".repeat(valueBytes)));
         callEach(
+                script,
                 customers,
                 customer -> customer.createRequest()
                         .setTransaction(Transaction.newBuilder().addOperations(put)));
     }
 
-    private void callEach(List<Customer> selected, Function<Customer, Request.Builder> requestFactory) {
+    static void callEach(
+            FaultScript script, List<Customer> selected, Function<Customer, Request.Builder> requestFactory) {
         Queue<CompletableFuture<Response>> calls = new ArrayDeque<>();
         for (Customer customer : selected) {
             calls.add(script.startUnrecordedCall(requestFactory.apply(customer).build()));
             if (calls.size() == MAX_OUTSTANDING_CALLS) {
-                awaitSuccess(calls.remove());
+                awaitSuccess(script, calls.remove());
             }
         }
-        calls.forEach(this::awaitSuccess);
+        calls.forEach(call -> awaitSuccess(script, call));
     }
 
-    private void awaitSuccess(CompletableFuture<Response> call) {
+    private static void awaitSuccess(FaultScript script, CompletableFuture<Response> call) {
         assertThat(script.await(call)).matches(response -> !response.hasFailure());
     }
 }

@@ -39,6 +39,7 @@ final class Monitor {
 
     final ResidencyChecker residency;
     final CommitTimeChecker commitTimes = new CommitTimeChecker();
+    final MergeChecker merges = new MergeChecker(this);
     final LeaderChecker leaders = new LeaderChecker();
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
     final GapChecker gaps = new GapChecker();

@@ -71,6 +71,11 @@ record ObservedStore(
     }
 
     @Override
+    public boolean hasImportBacklog() {
+        return delegate.hasImportBacklog();
+    }
+
+    @Override
     public Import beginImport(Digest digest, int generation) {
         return observeImport(digest, delegate.beginImport(digest, generation));
     }

@@ -235,6 +235,13 @@ enum PlantedBug {
             "",
             Invariant.REPLICAS_AGREE,
             Invariant.HISTORY),
+    MERGE_SKIPS_RANGES(
+            "core.merge.IndexComparison",
+            "ranges.add(new Range(range.first, new Digest(nextHigh - 1, -1)));",
+            "",
+            Invariant.MERGE),
+    MERGE_FORGETS_FAILED_COPY(
+            "core.merge.MissingCustomers", "failed.add(request.getListedEntry(checkedCount));", "", Invariant.MERGE),
     UNFINISHED_RESTORE_SERVED("core.request.RestoreCommand", "if (part.getHasMore())", "if (false)", Invariant.RESTORE),
     LISTING_FROM_STALE_REPLICA(
             "core.listing.CustomerLister",

@@ -62,6 +62,7 @@ final class SimulatedShard implements Network {
     private final SplittableRandom random;
     private final SendQueues sendQueues;
     private final Consumer<LogRecord> commitTimeObserver;
+    private final MergeChecker.ShardLog mergeChecker;
     final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
     private final Set<Integer> knownNodeIds = new HashSet<>();
@@ -83,6 +84,7 @@ final class SimulatedShard implements Network {
         sendQueues = new SendQueues(cluster, machine);
         addKnownNodes(identity.topology());
         Monitor monitor = cluster.monitor;
+        mergeChecker = monitor.merges.new ShardLog(machine);
         commitTimeObserver = monitor.commitTimes.createLogObserver(machine);
         Scheduler scheduler = new Scheduler(new DeviceSchedule(machine.clock::getMonotonicNanos));
         log = new ObservedLog(
@@ -336,6 +338,7 @@ final class SimulatedShard implements Network {
     private void observeLogRecord(ByteString encoded, long position) {
         LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
         commitTimeObserver.accept(record);
+        mergeChecker.observeRecord(record, /* isReplayed= */ position == 0, store);
         if (record.hasEntry() || record.getBase().getIndex() > 0) {
             firstEntryPosition = Math.min(firstEntryPosition, position);
             LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));

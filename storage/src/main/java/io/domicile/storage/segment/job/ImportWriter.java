@@ -1,9 +1,11 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerCursor;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportWriter implements Job {
     /** The store's thread is idle for a cycle of the shard between two steps, so a step has several batches. */
-    private static final int BATCHES_PER_STEP = 4;
+    private static final int BATCHES_PER_STEP = 8;
+
+    /** More waiting imports would outlive a young collection, which then copies them. */
+    private static final int MAX_WAITING_STEPS = 4;
 
     private final Storage storage;
     private final Flusher flusher;
@@ -25,6 +30,10 @@ public final class ImportWriter implements Job {
     /** They are pinned. A purge may have written their changes since. */
     private final Queue<Customer> customers = new ArrayDeque<>();
 
+    /** By the order of {@link #customers}. */
+    private final LongArrayFIFOQueue byteCounts = new LongArrayFIFOQueue();
+
+    private long waitingBytes;
     private long takenCount;
 
     public ImportWriter(Storage storage, Flusher flusher, Cleaner cleaner) {
@@ -37,7 +46,15 @@ public final class ImportWriter implements Job {
     public boolean queueCustomer(Customer customer) {
         customer.addPin();
         customers.add(customer);
+        byteCounts.enqueue(ChangeBuffer.estimatePendingBytes(customer));
+        waitingBytes += byteCounts.lastLong();
         return customers.size() == 1;
+    }
+
+    public boolean hasBacklog() {
+        long batchCount = MAX_WAITING_STEPS * BATCHES_PER_STEP;
+        return customers.size() > batchCount * storage.settings().stepCustomers()
+                || waitingBytes > batchCount * storage.settings().stepBytes();
     }
 
     /** Returns how many customers have ever been queued. */
@@ -53,6 +70,7 @@ public final class ImportWriter implements Job {
     /** Removes the first customer, whom the caller flushes. */
     public Customer takeCustomer() {
         Customer customer = customers.remove();
+        waitingBytes -= byteCounts.dequeueLong();
         takenCount++;
         storage.index().removePin(customer);
         return customer;
