@@ -13,18 +13,18 @@ final class PlacementFeed {
     private static final int DEPARTED = -1;
 
     private final int capacity;
-    private final long[] digestHighs;
-    private final long[] digestLows;
-    private final byte[] homes;
+
+    // One step can create the feeds of all partitions, so the first change allocates the arrays.
+    private long[] digestHighs = {};
+    private long[] digestLows = {};
+    private byte[] homes = {};
+
     private long feedId;
     private long firstChangeNumber;
     private long changeCount;
 
     PlacementFeed(int capacity) {
         this.capacity = capacity;
-        digestHighs = new long[capacity];
-        digestLows = new long[capacity];
-        homes = new byte[capacity];
     }
 
     /** Continues at another position. Every earlier one is then followed by a gap. */
@@ -46,6 +46,11 @@ final class PlacementFeed {
     }
 
     void addRehome(Digest digest, int home) {
+        if (homes.length == 0) {
+            digestHighs = new long[capacity];
+            digestLows = new long[capacity];
+            homes = new byte[capacity];
+        }
         int index = (int) (changeCount++ % capacity);
         digestHighs[index] = digest.high();
         digestLows[index] = digest.low();
