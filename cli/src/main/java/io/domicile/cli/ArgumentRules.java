@@ -48,7 +48,7 @@ final class ArgumentRules {
         }
         CommandSpec spec = command.getCommandSpec();
         Stream.concat(Stream.of(spec), spec.mixins().values().stream())
-                .filter(each -> each.userObject() instanceof CheckedOptions)
+                .filter(each -> each.userObject() instanceof CheckedOptions && !command.isUsageHelpRequested())
                 .flatMap(each -> ((CheckedOptions) each.userObject()).findConflict(command.getParseResult()).stream())
                 .findFirst()
                 .ifPresent(conflict -> {

@@ -5,28 +5,18 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.ConfirmationOption;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.feed.FeedPrinter;
-import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
 import io.domicile.cli.transfer.CustomerRestorer;
-import io.domicile.client.BlockingClient;
-import io.domicile.client.Contents;
 import io.domicile.client.CustomerChanges;
-import io.domicile.client.DomicileException;
-import io.domicile.client.Move;
 import io.domicile.client.Placement;
-import io.domicile.client.PlacementOptions;
-import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Role;
 import io.domicile.server.json.PlacementJson;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,8 +27,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "customer", description = "Create, list, locate, re-home, move, erase, restore and release customers.")
 public final class CustomerCommand {
     private final Console console;
-
-    private record StartedMove(BlockingClient source, Move move) {}
 
     public CustomerCommand(Console console) {
         this.console = console;
@@ -115,31 +103,10 @@ public final class CustomerCommand {
         }
     }
 
-    @Command(name = "move", description = "Move a customer to another jurisdiction, and erase it from this one.")
-    void moveCustomer(
-            @Mixin CustomerOptions customer,
-            @Option(names = "--home", required = true, paramLabel = "REGION", description = "The new home, abroad.")
-                    String home,
-            @Mixin PlacementCommandOptions placement,
-            @Mixin MoveOptions options) {
-        PlacementOptions placementOptions = placement.createPlacementOptions();
-        Function<BlockingClient, StartedMove> starter =
-                client -> new StartedMove(client, client.startMove(customer.id, home, placementOptions));
-        try (Router router = customer.connection.connect(Role.ADMIN)) {
-            StartedMove started;
-            if (!placementOptions.idempotencyKey().equals(Contents.EMPTY)) {
-                // The key travels with the customer, so the jurisdiction that answers need not be the source.
-                Move move = router.route(customer.id, starter).move();
-                options.printStartedMove(console, moveId -> MoveCommand.readMove(router, moveId), move);
-                return;
-            } else if (router.listJurisdictions().size() == 1) {
-                started = starter.apply(
-                        router.getClient(router.listJurisdictions().getFirst()).asBlocking());
-            } else {
-                started = startMoveAtSource(router, customer.id, home, starter);
-            }
-            options.printStartedMove(console, started.source()::getMove, started.move());
-        }
+    @Command(name = "move", description = "Move customers to another jurisdiction, and erase them from this one.")
+    void moveCustomers(@Mixin CustomerMoveCommand command, @Mixin MoveOptions options)
+            throws IOException, InterruptedException {
+        command.moveCustomers(console, options);
     }
 
     @Command(
@@ -210,38 +177,6 @@ public final class CustomerCommand {
             router.getClient(jurisdiction).asBlocking().eraseDuplicate(customer.id);
             console.printResult(Map.of("jurisdiction", jurisdiction), () -> "erased the duplicate in " + jurisdiction);
         }
-    }
-
-    /**
-     * Locates the customer first. A former jurisdiction would take the request for a repeat of its own old move, if
-     * that had the same destination.
-     */
-    private static StartedMove startMoveAtSource(
-            Router router, String customerId, String home, Function<BlockingClient, StartedMove> starter) {
-        String destination = router.getJurisdictionOfRegion(home);
-        String current =
-                router.route(customerId, client -> client.locate(customerId)).jurisdiction();
-        Optional<StartedMove> repeated = current.equals(destination) ? findArrival(router, starter) : Optional.empty();
-        return repeated.orElseGet(
-                () -> router.routeFrom(current, customerId, client -> starter.apply(client.asBlocking())));
-    }
-
-    /** Returns the latest move that brought the customer to its destination, so that the command can be repeated. */
-    private static Optional<StartedMove> findArrival(Router router, Function<BlockingClient, StartedMove> starter) {
-        return router.listJurisdictions().stream()
-                .flatMap(jurisdiction -> {
-                    try {
-                        return Stream.of(
-                                starter.apply(router.getClient(jurisdiction).asBlocking()));
-                    } catch (DomicileException e) {
-                        if (e.isRetryable()) {
-                            throw e;
-                        }
-                        return Stream.empty();
-                    }
-                })
-                .max(Comparator.comparingInt(
-                        started -> MoveId.parse(started.move().moveId()).attempt()));
     }
 
     private void printPlacement(Placement placement) {

@@ -41,9 +41,14 @@ public final class MoveOptions implements CheckedOptions {
                         || !Files.isWritable(receiptFile.toAbsolutePath().resolveSibling(".")))) {
             return Optional.of("--receipt " + receiptFile + " must be a file in an existing, writable directory");
         }
-        return arguments.hasMatchedOption("--timeout") && (timeoutSeconds < 0 || (!shouldWait && receiptFile == null))
+        return arguments.hasMatchedOption("--timeout")
+                        && (timeoutSeconds < 0 || !(isWaiting() || arguments.hasMatchedOption("--from")))
                 ? Optional.of("--timeout must not be negative, and needs --wait or --receipt")
                 : Optional.empty();
+    }
+
+    public Duration getTimeout() {
+        return Duration.ofSeconds(timeoutSeconds);
     }
 
     public boolean isWaiting() {
@@ -60,8 +65,7 @@ public final class MoveOptions implements CheckedOptions {
     /** Waits if asked to, prints the move and writes its receipt. Returns the status that it printed. */
     Move printMove(Console console, Function<String, Move> moveReader, Move move) {
         Move latest = isWaiting()
-                ? MoveWaiter.waitUntilFinished(
-                        moveReader, move, Duration.ofSeconds(timeoutSeconds), console::printProgress)
+                ? MoveWaiter.waitUntilFinished(moveReader, move, getTimeout(), console::printProgress)
                 : move;
         MoveJson json = MoveJson.of(latest);
         console.printResult(

@@ -26,8 +26,17 @@ public final class MoveWaiter {
     /** Returns the move in state done or aborted. It waits through outages, until {@code timeout}. */
     public static Move waitUntilFinished(
             Function<String, Move> moveReader, Move move, Duration timeout, Consumer<String> progress) {
+        return waitUntilFinished(moveReader, move, timeout, POLL_INTERVAL, progress);
+    }
+
+    public static Move waitUntilFinished(
+            Function<String, Move> moveReader,
+            Move move,
+            Duration timeout,
+            Duration pollInterval,
+            Consumer<String> progress) {
         MoveWaiter waiter = new MoveWaiter(moveReader, move, progress);
-        if (!move.state().isFinished() && !Polling.waitUntil(timeout, POLL_INTERVAL, waiter::pollMove)) {
+        if (!move.state().isFinished() && !Polling.waitUntil(timeout, pollInterval, waiter::pollMove)) {
             throw new CommandException(
                     "timeout",
                     "stopped waiting after %d s; %s".formatted(timeout.toSeconds(), describeMove(waiter.move)));

@@ -12,11 +12,18 @@ import io.domicile.server.NodeConfig;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.transport.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +51,9 @@ public final class ReceiptCommand {
             @Nullable Boolean overwritten,
             List<String> unsignedFields,
             List<ReceiptJson.HolderJson> holders) {}
+
+    /** {@code overwrittenCount} receipts show that no disk has kept the erased bytes. */
+    private record DirectoryResult(boolean valid, int receiptCount, long overwrittenCount) {}
 
     static final class AuthorityOptions {
         @Option(
@@ -124,7 +134,10 @@ public final class ReceiptCommand {
 
     @Command(name = "verify", description = "Verify the signatures of a receipt, and that it lacks no holder.")
     void verifyReceipt(
-            @Parameters(paramLabel = "FILE", description = "A receipt (JSON or binary) or a move's JSON; - for stdin.")
+            @Parameters(
+                            paramLabel = "FILE",
+                            description =
+                                    "A receipt (JSON or binary) or a move's JSON, a directory of them, or - for stdin.")
                     Path file,
             @Option(
                             names = "--customer",
@@ -134,6 +147,11 @@ public final class ReceiptCommand {
                     String customer,
             @Mixin AuthorityOptions authority)
             throws IOException {
+        if (Files.isDirectory(file)) {
+            CommandException.requireArgument(customer == null, "--customer needs one receipt, not a directory");
+            verifyDirectory(file, authority);
+            return;
+        }
         VerifiedReceipt verified = ReceiptFiles.readVerifiedReceipt(console, file, authority::readAuthorities);
         ReceiptJson receipt = verified.receipt();
         if (customer != null
@@ -154,6 +172,45 @@ public final class ReceiptCommand {
                         verified.unsignedFields(),
                         receipt.holders()),
                 () -> formatReceipt(receipt, verified.unsignedFields()));
+    }
+
+    /** Ignores hidden files, such as the temporary file of an interrupted command. */
+    private void verifyDirectory(Path directory, AuthorityOptions authority) throws IOException {
+        List<Path> files;
+        try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+            files = paths.filter(
+                            path -> Files.isRegularFile(path) && !path.toFile().isHidden())
+                    .toList();
+        }
+        CommandException.requireArgument(!files.isEmpty(), "directory " + directory + " has no file");
+        Map<String, List<X509Certificate>> authorities = new ConcurrentHashMap<>();
+        LongAdder invalidCount = new LongAdder();
+        LongAdder overwrittenCount = new LongAdder();
+        files.parallelStream().forEach(file -> {
+            try {
+                ReceiptJson receipt = ReceiptFiles.readVerifiedReceipt(
+                                console, file, name -> authorities.computeIfAbsent(name, authority::readAuthorities))
+                        .receipt();
+                overwrittenCount.add(Objects.equals(summarizeOverwrites(receipt), true) ? 1 : 0);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } catch (CommandException e) {
+                if (e.getCode().equals(CommandException.INVALID_ARGUMENT)) {
+                    throw e;
+                }
+                invalidCount.increment();
+                console.printProgress(file + ": " + e.getMessage());
+            }
+        });
+        if (invalidCount.sum() > 0) {
+            throw new CommandException(
+                    ReceiptFiles.INVALID_RECEIPT,
+                    "%d of %d receipts are invalid".formatted(invalidCount.sum(), files.size()));
+        }
+        console.printResult(
+                new DirectoryResult(true, files.size(), overwrittenCount.sum()),
+                () -> "All %d receipts are valid. %d of them show that every disk has overwritten the erased bytes."
+                        .formatted(files.size(), overwrittenCount.sum()));
     }
 
     private static @Nullable Boolean summarizeOverwrites(ReceiptJson receipt) {

@@ -23,6 +23,8 @@ public final class SharedClusterOrderer implements ClassOrderer {
             RepairIT.class,
             ImportExportIT.class,
             ConditionalPutsIT.class,
+            BulkMoveIT.class,
+            NodeCapacityIT.class,
             ConcurrentExportIT.class,
             KeepHomeIT.class,
             DocumentationIT.class);
