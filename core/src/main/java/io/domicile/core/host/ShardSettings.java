@@ -63,6 +63,8 @@ public record ShardSettings(
      */
     private static final int MAX_PENDING_REQUESTS = 65_535;
 
+    private static final int REQUEST_RATE_PER_BUSY_PROPOSAL = 1_000;
+
     public ShardSettings {
         if (maxPendingRequests > MAX_PENDING_REQUESTS) {
             throw new IllegalArgumentException(
@@ -132,5 +134,10 @@ public record ShardSettings(
                 scrubIntervalMillis,
                 busyRequestRate,
                 newMaxBacklogBytes);
+    }
+
+    /** Returns the number of a group's proposals in flight from which the next one is expected well within a round trip. */
+    public int getBusyProposalCount() {
+        return Math.max(1, busyRequestRate / REQUEST_RATE_PER_BUSY_PROPOSAL);
     }
 }

@@ -47,7 +47,7 @@ public final class OwnedCustomer {
     private boolean wasLastReadPending;
     private boolean needsNextStep;
 
-    /** A heartbeat round that started after the task's arrival has confirmed the leader. */
+    /** A heartbeat round or a write that started after the task's arrival has confirmed the leader. */
     private boolean hasQuorum;
 
     private boolean needsQuorum;
@@ -98,7 +98,7 @@ public final class OwnedCustomer {
 
     /**
      * Returns whether the applied state is current whatever the clocks do, which a command needs for a definite answer
-     * that commits nothing. Otherwise the task must return false, and runs again after a heartbeat round.
+     * that commits nothing. Otherwise the task must return false, and runs again once a quorum has confirmed the leader.
      */
     public boolean tryConfirmByQuorum() {
         needsQuorum = !hasQuorum;
@@ -361,7 +361,7 @@ public final class OwnedCustomer {
         return last;
     }
 
-    private Proposals getProposals() {
+    Proposals getProposals() {
         return partition.getLogs().getProposals(group);
     }
 }

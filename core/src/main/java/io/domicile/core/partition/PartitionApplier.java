@@ -116,6 +116,10 @@ public final class PartitionApplier {
         applyHeldChanges(digest);
     }
 
+    WaitList getWaitList() {
+        return waitList;
+    }
+
     HeldChanges getHeldChanges() {
         return heldChanges;
     }

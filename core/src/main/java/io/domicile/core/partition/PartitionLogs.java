@@ -46,7 +46,7 @@ final class PartitionLogs {
         compactionBytes = retainedLogBytes / COMPACTIONS_PER_RETAINED_LOG;
         for (RaftGroup group : groups) {
             proposals[group.getHome()] =
-                    new Proposals(entryIndex -> readEntry(group, entryIndex).getChange());
+                    new Proposals(entryIndex -> readEntry(group, entryIndex).getChange(), applier.getWaitList()::wake);
         }
     }
 

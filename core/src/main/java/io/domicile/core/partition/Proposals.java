@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Proposals {
         /** The preceding proposal with the same {@link #digestLow}. It may be complete. */
         private @Nullable Proposal previous;
 
+        private @Nullable Confirmation confirmation;
         private boolean hasIndexedKeys;
 
         /** The log index of the customer's last proposal with an offset, or 0. */
@@ -62,7 +64,20 @@ final class Proposals {
         }
     }
 
+    /**
+     * The commit of a proposal that was made after this object was last handed out. A quorum has accepted that proposal in the
+     * leader's term, so no other leader was elected before it was made.
+     */
+    static final class Confirmation {
+        private boolean isCommitted;
+
+        boolean isCommitted() {
+            return isCommitted;
+        }
+    }
+
     private final LongFunction<ChangeView> changeReader;
+    private final Consumer<Confirmation> confirmationListener;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final Long2ObjectOpenHashMap<Proposal> lastByDigestLow = new Long2ObjectOpenHashMap<>();
 
@@ -71,12 +86,19 @@ final class Proposals {
 
     private final SequenceOffsets sequenceOffsets = new SequenceOffsets();
 
+    private @Nullable Confirmation nextConfirmation;
     private long completedIndex;
     private int placementChangeCount;
 
-    /** Creates an empty list. {@code changeReader} views the change at a log index, until its next call. */
-    Proposals(LongFunction<ChangeView> changeReader) {
+    /**
+     * Creates an empty list.
+     *
+     * @param changeReader views the change at a log index, until its next call
+     * @param confirmationListener receives each confirmation once it is committed, or never will be
+     */
+    Proposals(LongFunction<ChangeView> changeReader, Consumer<Confirmation> confirmationListener) {
         this.changeReader = changeReader;
+        this.confirmationListener = confirmationListener;
     }
 
     SequenceOffsets getSequenceOffsets() {
@@ -85,6 +107,14 @@ final class Proposals {
 
     int getSize() {
         return queue.size();
+    }
+
+    /** Returns the confirmation by the next proposal. It fails if all present proposals complete before that is made. */
+    Confirmation requestConfirmation() {
+        if (nextConfirmation == null) {
+            nextConfirmation = new Confirmation();
+        }
+        return nextConfirmation;
     }
 
     boolean startsAt(long index) {
@@ -143,6 +173,8 @@ final class Proposals {
             proposal.offsetIndex = previous.offsetIndex;
             proposal.countSinceOffset = previous.countSinceOffset + 1;
         }
+        proposal.confirmation = nextConfirmation;
+        nextConfirmation = null;
         queue.add(proposal);
         placementChangeCount += proposal.changesPlacement ? 1 : 0;
     }
@@ -162,7 +194,7 @@ final class Proposals {
                 indexesByKeyHash.remove(hashKey(proposal, each.getKey()), index);
             }
         }
-        proposal.complete(true);
+        completeProposal(proposal, true);
     }
 
     void abandonAll() {
@@ -170,8 +202,21 @@ final class Proposals {
         indexesByKeyHash.clear();
         placementChangeCount = 0;
         while (!queue.isEmpty()) {
-            queue.remove().complete(false);
+            completeProposal(queue.remove(), false);
         }
+    }
+
+    /** The proposal has left the queue. */
+    private void completeProposal(Proposal proposal, boolean committed) {
+        if (proposal.confirmation != null) {
+            proposal.confirmation.isCommitted = committed;
+            confirmationListener.accept(proposal.confirmation);
+        }
+        if (nextConfirmation != null && queue.isEmpty()) {
+            confirmationListener.accept(nextConfirmation);
+            nextConfirmation = null;
+        }
+        proposal.complete(committed);
     }
 
     private static long hashKey(Proposal customer, Slice key) {

@@ -27,6 +27,8 @@ public abstract class RoutedTask {
     Leader awaitedLeader;
 
     long awaitedRound;
+    /** What confirms {@link #awaitedLeader} in place of a round. */
+    Proposals.@Nullable Confirmation confirmation;
 
     /**
      * Sets the target of a task that has never waited.
@@ -38,6 +40,7 @@ public abstract class RoutedTask {
         this.digestHigh = digestHigh;
         this.digestLow = digestLow;
         awaitedLeader = null;
+        confirmation = null;
         this.minSequence = minSequence;
         this.needsQuorum = needsQuorum;
     }

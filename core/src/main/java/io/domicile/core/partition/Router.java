@@ -139,8 +139,7 @@ public final class Router {
         } else if (tryExecute(task, leader)) {
             partition.countRequest();
         } else if (customer.needsQuorum()) {
-            task.needsQuorum = true;
-            dispatch(task);
+            awaitQuorum(task, leader);
         } else if (customer.takeStepRequest()) {
             counters.count(Counter.SCANS_INTERRUPTED);
             deferStep(task);
@@ -235,10 +234,31 @@ public final class Router {
         }
     }
 
+    /** A heartbeat round costs all replicas as much as ten writes. In a busy group, the next write is a round without cost. */
+    private void awaitQuorum(RoutedTask task, Leader leader) {
+        task.needsQuorum = true;
+        Proposals proposals = task.customer.getProposals();
+        if (proposals.getSize() >= settings.getBusyProposalCount()) {
+            task.awaitedLeader = leader;
+            task.confirmation = proposals.requestConfirmation();
+            deferTask(task, task.confirmation);
+        } else {
+            dispatch(task);
+        }
+    }
+
     /** Returns whether {@code leader} was the only leader at some time after the task arrived. */
     private boolean confirmLeadership(RoutedTask task, Leader leader) {
         if (!task.needsQuorum && hasLease(task.customer, leader)) {
             return true;
+        }
+        if (task.confirmation != null) {
+            if (task.confirmation.isCommitted() && leader.equals(task.awaitedLeader)) {
+                counters.count(Counter.CONFIRMATIONS_BY_COMMIT);
+                return true;
+            }
+            task.confirmation = null;
+            task.awaitedLeader = null;
         }
         if (!leader.equals(task.awaitedLeader)) {
             counters.count(Counter.QUORUM_WAITS);

@@ -3,12 +3,12 @@ package io.domicile.core.request;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.raft.Leader;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Placement;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
 /**
@@ -16,35 +16,34 @@ import java.util.List;
  * starts the count again, so a customer who is used from two regions stays. Only a leader in the home region counts, so
  * the traffic of a dead region moves nobody. Nor does it count while its region takes its groups back, because the
  * region's applications return only once it is ready.
+ *
+ * <p>A <em>streak</em> is one word: from its highest bits on, a tag of the customer and the leader's term, the region, the number
+ * of requests, and the time of the first. Customers that share a slot are counted one after the other. Equal tags can only
+ * misplace a home.
  */
 final class HomeAdvisor {
     private static final int MIN_REQUESTS = 8;
-    private static final int MAX_TRACKED_CUSTOMERS = 50_000;
+    private static final int SLOT_COUNT = 1 << 16;
+    /** Another customer may take the slot of a streak with fewer requests per time to follow. */
+    private static final int MIN_REQUEST_RATE = 2;
 
-    private static final class Streak {
-        final Leader leader;
-        final int region;
-        final long startMillis;
-        int requestCount;
-
-        Streak(Leader leader, int region, long startMillis) {
-            this.leader = leader;
-            this.region = region;
-            this.startMillis = startMillis;
-        }
-    }
+    private static final int COUNT_SHIFT = 34;
+    private static final int REGION_SHIFT = COUNT_SHIFT + 4;
+    private static final int TAG_SHIFT = REGION_SHIFT + 2;
+    private static final long TIME_MASK = (1L << COUNT_SHIFT) - 1;
+    private static final long COUNT_MASK = (1L << (REGION_SHIFT - COUNT_SHIFT)) - 1;
+    private static final long NO_STREAK = 0;
 
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
     private boolean isFailingBack;
-
-    /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
-    private final Long2ObjectLinkedOpenHashMap<Streak> streaks = new Long2ObjectLinkedOpenHashMap<>();
+    /** Empty until the first streak. */
+    private long[] streaks = LongArrays.EMPTY_ARRAY;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchStreaks}. */
     @SuppressWarnings("UnusedVariable")
-    private boolean prefetchSink;
+    private long prefetchSink;
 
     HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
         this.localShard = localShard;
@@ -55,44 +54,72 @@ final class HomeAdvisor {
     void setFailingBack(boolean failingBack) {
         isFailingBack = failingBack;
         if (failingBack) {
-            streaks.clear();
+            discardStreaks();
         }
     }
 
     void discardStreaks() {
-        streaks.clear();
+        streaks = LongArrays.EMPTY_ARRAY;
     }
 
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
-        for (int index = 0; index < batch.size(); index++) {
-            prefetchSink ^= streaks.containsKey(batch.get(index).getDigestLow());
+        long sum = 0;
+        for (int index = 0; index < batch.size() && streaks.length > 0; index++) {
+            sum += streaks[getSlot(batch.get(index).getDigestLow())];
         }
+        prefetchSink = sum;
     }
 
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
-        Streak streak = streaks.remove(customer.getDigestLow());
-        if (isFailingBack
-                || clientRegion == placement.getHome()
-                || localShard.getRegion() != placement.getHome()
-                || placement.getPinned()) {
-            return false;
+        int slot = getSlot(customer.getDigestLow());
+        if (clientRegion != placement.getHome()
+                && !isFailingBack
+                && localShard.getRegion() == placement.getHome()
+                && !placement.getPinned()) {
+            return extendStreak(customer, slot, clientRegion);
         }
-        long nowMillis = clock.getNowMillis();
-        if (streak == null || streak.region != clientRegion || !streak.leader.equals(customer.getLeader())) {
-            streak = new Streak(customer.getLeader(), clientRegion, nowMillis);
-        }
-        if (++streak.requestCount >= MIN_REQUESTS
-                && nowMillis - streak.startMillis >= settings.homeFollowMillis()
-                && Moves.findUndecided(placement) == null) {
-            return true;
-        }
-        streaks.put(customer.getDigestLow(), streak);
-        if (streaks.size() > MAX_TRACKED_CUSTOMERS) {
-            streaks.removeFirst();
+        if (streaks.length > 0 && streaks[slot] != NO_STREAK && streaks[slot] >>> TAG_SHIFT == computeTag(customer)) {
+            streaks[slot] = NO_STREAK;
         }
         return false;
+    }
+
+    private boolean extendStreak(OwnedCustomer customer, int slot, int clientRegion) {
+        if (streaks.length == 0) {
+            streaks = new long[SLOT_COUNT];
+        }
+        long nowMillis = clock.getRecentMillis();
+        long newStreak =
+                (computeTag(customer) << TAG_SHIFT) | ((long) clientRegion << REGION_SHIFT) | (nowMillis & TIME_MASK);
+        long streak = streaks[slot];
+        if ((streak ^ newStreak) >>> TAG_SHIFT != 0
+                && ((nowMillis - streak) & TIME_MASK) * MIN_REQUEST_RATE
+                        < getRequestCount(streak) * settings.homeFollowMillis()) {
+            return false;
+        }
+        if (streak == NO_STREAK || (streak ^ newStreak) >>> REGION_SHIFT != 0) {
+            streak = newStreak;
+        }
+        boolean hasEnoughRequests = getRequestCount(streak) + 1 == MIN_REQUESTS;
+        boolean follows = hasEnoughRequests
+                && ((nowMillis - streak) & TIME_MASK) >= settings.homeFollowMillis()
+                && Moves.findUndecided(customer.getPlacement()) == null;
+        streaks[slot] = follows ? NO_STREAK : streak + (hasEnoughRequests ? 0 : 1L << COUNT_SHIFT);
+        return follows;
+    }
+
+    private static long getRequestCount(long streak) {
+        return (streak >>> COUNT_SHIFT) & COUNT_MASK;
+    }
+
+    private static long computeTag(OwnedCustomer customer) {
+        return HashCommon.mix(customer.getDigestLow() + customer.getLeader().getTerm()) >>> TAG_SHIFT;
+    }
+
+    private static int getSlot(long digestLow) {
+        return (int) digestLow & (SLOT_COUNT - 1);
     }
 }

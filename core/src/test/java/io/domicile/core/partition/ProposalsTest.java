@@ -22,7 +22,9 @@ class ProposalsTest {
     /** Only the pending changes, so a read of any other fails. */
     private final TreeMap<Long, Change> log = new TreeMap<>();
 
-    private final Proposals proposals = new Proposals(index -> ChangeView.copyOf(log.get(index)));
+    private final List<Proposals.Confirmation> finishedConfirmations = new ArrayList<>();
+    private final Proposals proposals =
+            new Proposals(index -> ChangeView.copyOf(log.get(index)), finishedConfirmations::add);
 
     /** Customers share the low half of their digests, and the keys of different customers share their hashes. */
     @Test
@@ -45,6 +47,39 @@ class ProposalsTest {
         }
         assertThat(completedIndexes)
                 .isEqualTo(LongStream.rangeClosed(1, 20_000).boxed().toList());
+    }
+
+    @Test
+    void onlyTheCommitOfALaterProposalConfirms() {
+        addProposal(1);
+        Proposals.Confirmation first = proposals.requestConfirmation();
+        addProposal(2);
+        Proposals.Confirmation second = proposals.requestConfirmation();
+
+        proposals.complete(1);
+        assertThat(finishedConfirmations).isEmpty();
+        assertThat(first.isCommitted()).isFalse();
+
+        proposals.complete(2);
+        assertThat(finishedConfirmations).containsExactly(first, second);
+        assertThat(first.isCommitted()).isTrue();
+        assertThat(second.isCommitted()).isFalse();
+    }
+
+    @Test
+    void abandonedProposalConfirmsNothing() {
+        addProposal(1);
+        Proposals.Confirmation confirmation = proposals.requestConfirmation();
+        addProposal(2);
+
+        proposals.abandonAll();
+
+        assertThat(finishedConfirmations).containsExactly(confirmation);
+        assertThat(confirmation.isCommitted()).isFalse();
+    }
+
+    private void addProposal(long index) {
+        proposals.add(index, ChangeView.copyOf(drawChange(index)), Completion.IGNORE);
     }
 
     private void verifyLookup(long digestHigh, long digestLow, ByteString key) {

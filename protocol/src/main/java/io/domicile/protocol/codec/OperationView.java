@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.OperationType;
 public final class OperationView {
     private final Slice key = new Slice();
     private final Slice value = new Slice();
+    private boolean hasMoreThanKey;
     private int typeNumber;
     private boolean hasIfVersion;
     private long ifVersion;
@@ -81,6 +82,10 @@ public final class OperationView {
 
     void clear() {
         key.clear();
+        if (!hasMoreThanKey) {
+            return;
+        }
+        hasMoreThanKey = false;
         value.clear();
         typeNumber = 0;
         hasIfVersion = false;
@@ -103,6 +108,7 @@ public final class OperationView {
     }
 
     private void mergeRemainingFields(ProtoReader reader) {
+        hasMoreThanKey = true;
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
             switch (tag) {

@@ -18,6 +18,8 @@ import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionPart;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,16 @@ public final class RequestView {
      */
     private static final int MAX_COMMAND_FIELDS = 1 << 14;
 
+    /** Has null for each number that is no command's. */
+    private static final CommandCase[] COMMANDS_BY_NUMBER = IntStream.rangeClosed(
+                    0,
+                    Stream.of(CommandCase.values())
+                            .mapToInt(CommandCase::getNumber)
+                            .max()
+                            .orElseThrow())
+            .mapToObj(CommandCase::forNumber)
+            .toArray(CommandCase[]::new);
+
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
     private static final int MAX_PART_FIELD_BYTES = 4_096;
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
@@ -54,6 +66,11 @@ public final class RequestView {
 
     private int operationCount;
     private int commandNumber;
+    private int commandOffset;
+    private int commandBytes;
+    /** A read has neither a request id nor an idempotency key, so it need not touch their objects. */
+    private boolean hasWriteFields;
+
     private boolean isWrite;
     private @Nullable TransactionPart part;
     private long callId;
@@ -104,10 +121,16 @@ public final class RequestView {
         }
         reader.clear();
         encoded.clear();
-        encodedCommand.clear();
+        if (!encodedCommand.isEmpty()) {
+            encodedCommand.clear();
+        }
+        commandBytes = 0;
         issuer.clear();
-        idempotencyKey.clear();
-        requestId.clear();
+        if (hasWriteFields) {
+            hasWriteFields = false;
+            idempotencyKey.clear();
+            requestId.clear();
+        }
         if (hasScan()) {
             scan.clear();
         }
@@ -238,12 +261,14 @@ public final class RequestView {
     }
 
     public CommandCase getCommandCase() {
-        return CommandCase.forNumber(commandNumber);
+        return COMMANDS_BY_NUMBER[commandNumber];
     }
 
     /** Returns the command's message, without its tag and length. */
     public Slice getEncodedCommand() {
-        return encodedCommand;
+        return commandBytes == 0
+                ? encodedCommand
+                : encodedCommand.wrap(encoded.getArray(), commandOffset, commandBytes);
     }
 
     /** See {@link Requests#isWrite}. */
@@ -354,10 +379,14 @@ public final class RequestView {
                 case (Request.QUORUM_READ_FIELD_NUMBER << 3) | VARINT -> quorumRead = reader.readBool();
                 case (Request.REQUEST_ID_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
                     int outerLimit = reader.enterMessage();
+                    hasWriteFields = true;
                     requestId.mergeFields(reader);
                     reader.exitMessage(outerLimit);
                 }
-                case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(idempotencyKey);
+                case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    hasWriteFields = true;
+                    reader.readBytes(idempotencyKey);
+                }
                 case (Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER << 3) | VARINT ->
                     afterUnknownOutcome = reader.readBool();
                 case (Request.CLIENT_REGION_FIELD_NUMBER << 3) | VARINT -> {
@@ -372,6 +401,8 @@ public final class RequestView {
                 case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart();
                 case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());
+                case (Request.TRANSACTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
+                    readCommand(Request.TRANSACTION_FIELD_NUMBER);
                 default -> {
                     int fieldNumber = WireFormat.getTagFieldNumber(tag);
                     if (WireFormat.getTagWireType(tag) == LENGTH_DELIMITED
@@ -405,7 +436,7 @@ public final class RequestView {
         }
         commandNumber = fieldNumber;
         int outerLimit = reader.enterMessage();
-        int offset = reader.getPosition();
+        commandOffset = reader.getPosition();
         if (hasScan()) {
             scan.mergeFields(reader);
         }
@@ -423,7 +454,7 @@ public final class RequestView {
             }
         }
         reader.exitMessage(outerLimit);
-        encodedCommand.wrap(encoded.getArray(), offset, reader.getPosition() - offset);
+        commandBytes = reader.getPosition() - commandOffset;
     }
 
     /** Skips a field of a message of type {@code parent}, and reads the nested tags that {@link #toMessage} would parse. */

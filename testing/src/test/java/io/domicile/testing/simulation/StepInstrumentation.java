@@ -52,11 +52,7 @@ final class StepInstrumentation implements CodeTransform {
             "beginStep");
 
     /** They use a hash table whose fixed maximum size is above the limit of a step. */
-    private static final Set<String> EXEMPT_METHODS = Set.of(
-            "io.domicile.core.move.Eraser.receiveRequest",
-            "io.domicile.core.request.HomeAdvisor.discardStreaks",
-            "io.domicile.core.request.HomeAdvisor.observeRequest",
-            "io.domicile.core.request.HomeAdvisor.setFailingBack");
+    private static final Set<String> EXEMPT_METHODS = Set.of("io.domicile.core.move.Eraser.receiveRequest");
 
     private static final Set<String> RECEIVER_VISITORS =
             Set.of("forEach", "removeIf", "removeAll", "retainAll", "replaceAll", "sort", "clear", "toArray");

@@ -93,8 +93,14 @@ public final class RecordCache implements AutoCloseable {
             target.setMetadata(0, true, 0);
         } else {
             long address = EntryTable.getPayloadAddress(entry, key.getLength());
-            arena.getBytes(address + Long.BYTES, value, 0, valueBytes);
-            target.getValue().wrap(value, 0, valueBytes);
+            // The JVM selects its copy routine by alignment, and whole words make that branch predictable.
+            int valueOffset = key.getLength() % Long.BYTES;
+            arena.getBytes(
+                    address + Long.BYTES - valueOffset,
+                    value,
+                    0,
+                    (valueOffset + valueBytes + Long.BYTES - 1) & -Long.BYTES);
+            target.getValue().wrap(value, valueOffset, valueBytes);
             target.setMetadata(arena.getLong(address), false, 0);
         }
         return true;

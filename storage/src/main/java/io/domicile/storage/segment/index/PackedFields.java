@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.index;
 
 import io.domicile.storage.segment.table.PageMemory;
+import java.util.stream.IntStream;
 
 /**
  * Eight unsigned integers without their leading zero bytes, in little-endian order. A separate {@code int} has their <em>lengths</em>,
@@ -13,6 +14,11 @@ final class PackedFields {
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
     private static final int LOW_NIBBLES = 0x0F0F_0F0F;
     private static final int BYTE_SUM_MULTIPLIER = 0x0101_0101;
+
+    /** By length: the bits of a field. */
+    private static final long[] MASKS = IntStream.rangeClosed(0, LENGTH_MASK)
+            .mapToLong(length -> length < Long.BYTES ? (1L << (length * Byte.SIZE)) - 1 : -1)
+            .toArray();
 
     private PackedFields() {}
 
@@ -32,15 +38,17 @@ final class PackedFields {
     static long readField(PageMemory memory, long address, int lengths, int index) {
         int shift = index * LENGTH_BITS;
         return memory.getLong(address + sumLengths(lengths & ((1 << shift) - 1)))
-                & computeMask((lengths >>> shift) & LENGTH_MASK);
+                & MASKS[(lengths >>> shift) & LENGTH_MASK];
     }
 
     static void readFields(PageMemory memory, long address, int lengths, long[] fields) {
         long fieldAddress = address;
+        int remainingLengths = lengths;
         for (int index = 0; index < FIELD_COUNT; index++) {
-            int length = (lengths >>> (index * LENGTH_BITS)) & LENGTH_MASK;
-            fields[index] = memory.getLong(fieldAddress) & computeMask(length);
+            int length = remainingLengths & LENGTH_MASK;
+            fields[index] = memory.getLong(fieldAddress) & MASKS[length];
             fieldAddress += length;
+            remainingLengths >>>= LENGTH_BITS;
         }
     }
 
@@ -53,11 +61,5 @@ final class PackedFields {
             fieldAddress += (lengths >>> (index * LENGTH_BITS)) & LENGTH_MASK;
         }
         memory.putLong(fieldAddress, followingBytes);
-    }
-
-    /** It shifts twice, because a shift by 64 bits has no effect. */
-    private static long computeMask(int byteCount) {
-        int halfBitCount = byteCount * (Byte.SIZE / 2);
-        return ~(-1L << halfBitCount << halfBitCount);
     }
 }
