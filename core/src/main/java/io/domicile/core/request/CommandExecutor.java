@@ -96,10 +96,6 @@ public final class CommandExecutor {
         exports.trimSessions();
     }
 
-    void discardStreaks() {
-        homeAdvisor.discardStreaks();
-    }
-
     /** Returns the size of the records that all requests have read. */
     long getReadByteCount() {
         return reads.getReadByteCount() + writes.getReadByteCount() + deduplicator.getReadByteCount();

@@ -8,7 +8,6 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
 /**
@@ -23,7 +22,9 @@ import java.util.List;
  */
 final class HomeAdvisor {
     private static final int MIN_REQUESTS = 8;
-    private static final int SLOT_COUNT = 1 << 16;
+    private static final int MIN_SLOT_COUNT = 1 << 10;
+    private static final int MAX_SLOT_COUNT = 1 << 16;
+    private static final int CHECKPOINT_BYTES_PER_SLOT = 256;
     /** Another customer may take the slot of a streak with fewer requests per time to follow. */
     private static final int MIN_REQUEST_RATE = 2;
 
@@ -37,9 +38,10 @@ final class HomeAdvisor {
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final long[] streaks;
     private boolean isFailingBack;
-    /** Empty until the first streak. */
-    private long[] streaks = LongArrays.EMPTY_ARRAY;
+    /** A part of every tag, so that its increment ends all streaks. */
+    private long failbackTickCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchStreaks}. */
     @SuppressWarnings("UnusedVariable")
@@ -49,23 +51,22 @@ final class HomeAdvisor {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
+        streaks = new long
+                [Math.clamp(
+                        Long.highestOneBit(settings.checkpointBytes() / CHECKPOINT_BYTES_PER_SLOT),
+                        MIN_SLOT_COUNT,
+                        MAX_SLOT_COUNT)];
     }
 
     void setFailingBack(boolean failingBack) {
         isFailingBack = failingBack;
-        if (failingBack) {
-            discardStreaks();
-        }
-    }
-
-    void discardStreaks() {
-        streaks = LongArrays.EMPTY_ARRAY;
+        failbackTickCount += failingBack ? 1 : 0;
     }
 
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
         long sum = 0;
-        for (int index = 0; index < batch.size() && streaks.length > 0; index++) {
+        for (int index = 0; index < batch.size(); index++) {
             sum += streaks[getSlot(batch.get(index).getDigestLow())];
         }
         prefetchSink = sum;
@@ -81,16 +82,14 @@ final class HomeAdvisor {
                 && !placement.getPinned()) {
             return extendStreak(customer, slot, clientRegion);
         }
-        if (streaks.length > 0 && streaks[slot] != NO_STREAK && streaks[slot] >>> TAG_SHIFT == computeTag(customer)) {
+        if (streaks[slot] != NO_STREAK && streaks[slot] >>> TAG_SHIFT == computeTag(customer)) {
             streaks[slot] = NO_STREAK;
         }
         return false;
     }
 
     private boolean extendStreak(OwnedCustomer customer, int slot, int clientRegion) {
-        if (streaks.length == 0) {
-            streaks = new long[SLOT_COUNT];
-        }
+
         long nowMillis = clock.getRecentMillis();
         long newStreak =
                 (computeTag(customer) << TAG_SHIFT) | ((long) clientRegion << REGION_SHIFT) | (nowMillis & TIME_MASK);
@@ -115,11 +114,12 @@ final class HomeAdvisor {
         return (streak >>> COUNT_SHIFT) & COUNT_MASK;
     }
 
-    private static long computeTag(OwnedCustomer customer) {
-        return HashCommon.mix(customer.getDigestLow() + customer.getLeader().getTerm()) >>> TAG_SHIFT;
+    private long computeTag(OwnedCustomer customer) {
+        return HashCommon.mix(customer.getDigestLow() + customer.getLeader().getTerm() + failbackTickCount)
+                >>> TAG_SHIFT;
     }
 
-    private static int getSlot(long digestLow) {
-        return (int) digestLow & (SLOT_COUNT - 1);
+    private int getSlot(long digestLow) {
+        return (int) digestLow & (streaks.length - 1);
     }
 }

@@ -203,7 +203,7 @@ public final class RequestHandler {
 
     /** Drops the state of finished requests. It refers to their partitions, whose logs hold contents. */
     public void discardRequestState() {
-        executor.discardStreaks();
+
         reusableTask = new ClientTask();
     }
 
