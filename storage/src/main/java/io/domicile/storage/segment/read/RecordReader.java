@@ -76,6 +76,7 @@ public final class RecordReader implements AutoCloseable {
         scanner = new RangeScanner(buffer, extentReader, deletedRanges);
         this.damage = damage;
         this.extentReader = extentReader;
+        extentReader.bypassCacheForWholeExtents();
         this.salvageReader = salvageReader;
         this.loader = loader;
     }

@@ -37,6 +37,7 @@ public final class ExtentReader {
 
     private int blockBufferBytes;
     private boolean fillsCache = true;
+    private boolean cachesWholeExtents = true;
     private long largeBlockByteCount;
     private long maxBlockBytes = Long.MAX_VALUE;
 
@@ -57,6 +58,14 @@ public final class ExtentReader {
 
     public void setFillsCache(boolean newFillsCache) {
         fillsCache = newFillsCache;
+    }
+
+    /**
+     * Makes a warm source read each extent of one block again. For a reader that rarely repeats an extent, the copy costs fewer
+     * misses of the CPU cache than a lookup and an insertion.
+     */
+    public void bypassCacheForWholeExtents() {
+        cachesWholeExtents = false;
     }
 
     /** Returns the total size of the blocks above the normal size that this reader has read. */
@@ -117,10 +126,11 @@ public final class ExtentReader {
     }
 
     public Extent getExtent(long address) {
-        Extent extent = cache.findExtent(address);
+        boolean usesCache = cachesWholeExtents || source.isCold() || !isLoadedWhole(address);
+        Extent extent = usesCache ? cache.findExtent(address) : null;
         if (extent == null) {
             Slice loaded = loadExtent(address);
-            if (fillsCache) {
+            if (usesCache && fillsCache) {
                 cache.putExtent(address, loaded);
             }
             extent = new Extent(loaded.getArray(), loaded.getOffset(), loaded.getLength());
@@ -188,9 +198,13 @@ public final class ExtentReader {
         return source.readBytes(address, offset, target);
     }
 
+    private boolean isLoadedWhole(long address) {
+        return Address.getLength(address) <= Math.min(settings.blockBytes(), settings.getPageBytes());
+    }
+
     private Slice loadExtent(long address) {
         int lengthBytes = Address.getLength(address);
-        boolean loadsBlocks = lengthBytes <= Math.min(settings.blockBytes(), settings.getPageBytes());
+        boolean loadsBlocks = isLoadedWhole(address);
         Slice loaded =
                 readBytes(address, 0, loadsBlocks ? lengthBytes : Math.min(lengthBytes, METADATA_PREFETCH_BYTES));
         if (!loadsBlocks) {
