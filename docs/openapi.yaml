@@ -225,7 +225,7 @@ paths:
         "504": {$ref: "#/components/responses/Error504"}
   /v1/transactions:
     post:
-      operationId: transactAcross
+      operationId: transact_across
       summary: Apply the operations of 2 to 8 customers of this jurisdiction, or none
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"

@@ -1,5 +1,7 @@
 package io.domicile.cli;
 
+import io.domicile.cli.operator.TransactionAuditCommand;
+
 import io.domicile.cli.audit.AuditCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
@@ -129,7 +131,8 @@ public final class Main {
                 new ConsoleCommand(console),
                 new NodeCommand(console),
                 new RegionCommand(console),
-                new DiskCommand(console),
+                new TransactionAuditCommand(console),
+new DiskCommand(console),
                 new MoveCommand(console),
                 new ReceiptCommand(console),
                 new AuditCommand(console),

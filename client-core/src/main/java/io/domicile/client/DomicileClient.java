@@ -7,7 +7,6 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ExportPage;
@@ -479,10 +478,9 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 
-    CompletableFuture<ControlResult> sendControl(Request request) {
+    CompletableFuture<Response> sendRequest(Request request) {
         return sender.sendRequest(
-                () -> new Slice().wrap(request.toByteArray()),
-                (response, trace) -> response.toMessage().getControlResult());
+                () -> new Slice().wrap(request.toByteArray()), (response, trace) -> response.toMessage());
     }
 
     CompletableFuture<ScanResult> scanCatalog(Scan scan) {

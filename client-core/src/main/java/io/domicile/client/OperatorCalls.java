@@ -60,9 +60,9 @@ public final class OperatorCalls {
         return client.scanCatalog(scan);
     }
 
-    /** Sends a request that has a {@code transaction_control}. */
-    public static CompletableFuture<ControlResult> sendControl(DomicileClient client, Request request) {
-        return client.sendControl(request);
+    /** Sends a request without contents that names its customer by digest, such as a {@code transaction_control}. */
+    public static CompletableFuture<Response> sendRequest(DomicileClient client, Request request) {
+        return client.sendRequest(request);
     }
 
     /** Returns the failure of a transaction across customers whose part at {@code index} has {@code error}. */

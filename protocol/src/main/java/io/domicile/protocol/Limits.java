@@ -21,6 +21,9 @@ public final class Limits {
     public static final int MAX_INTENT_TIMEOUT_MILLIS = 4_000;
     public static final int MAX_DECISIONS_PER_REQUEST = 256;
 
+    /** For so long, by its watermark, a customer remembers the counterparts of a transaction. */
+    public static final long LINK_RETENTION_MILLIS = 24 * 3_600_000L;
+
     /** Bounds the value of any record, such as a stored result. It leaves room in an extent for its metadata. */
     public static final int MAX_STORED_VALUE_BYTES = 15 << 20;
 

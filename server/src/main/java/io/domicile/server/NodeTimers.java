@@ -1,5 +1,7 @@
 package io.domicile.server;
 
+import io.domicile.protocol.wire.Response;
+
 import io.domicile.client.DomicileClient;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.BalancerSettings;
@@ -82,7 +84,7 @@ final class NodeTimers implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void startWorkAgent(ShardRunner shard, DomicileClient client) {
         WorkAgent agent =
-                new WorkAgent(client.getJurisdiction(), request -> OperatorCalls.sendControl(client, request));
+                new WorkAgent(client.getJurisdiction(), request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult));
         AtomicBoolean isPolling = new AtomicBoolean();
         Runnable tick = () -> {
             if (!isPolling.getAndSet(true)) {

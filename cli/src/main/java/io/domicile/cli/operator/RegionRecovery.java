@@ -1,5 +1,7 @@
 package io.domicile.cli.operator;
 
+import java.time.Instant;
+
 import static io.domicile.cli.console.CommandException.requireArgument;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -37,6 +39,13 @@ final class RegionRecovery {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_FAILED_ORDER_COUNT = 10;
 
+/** Covers the differences between the nodes' clocks. */
+private static final Duration CHECK_MARGIN = Duration.ofMinutes(1);
+
+/** The link of an older transaction may have expired at one of its customers, which would look like a loss. */
+private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LINK_RETENTION_MILLIS * 5 / 6);
+
+
     private final Router router;
     private final Console console;
     private final Topology.Location survivor;
@@ -56,6 +65,7 @@ final class RegionRecovery {
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      * @param rolledBackCustomers the digests of customers who are served from their newest intact copy
+     * @param partialTransactions the transactions across customers of which only some parts survive
      * @param disksToRetire the disks for whose retirement moves and erasures wait
      */
     record Result(
@@ -70,7 +80,7 @@ final class RegionRecovery {
             @JsonUnwrapped QuarantineSummary quarantine,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
-            List<String> rolledBackCustomers,
+            List<String> rolledBackCustomers, List<TransactionCheck.Finding> partialTransactions,
             List<DiskState> disksToRetire) {
         String formatText() {
             if (preview) {
@@ -82,7 +92,8 @@ final class RegionRecovery {
             } else {
                 addOutcome(lines);
             }
-            lines.addAll(quarantine.formatLines());
+            partialTransactions.forEach(finding -> lines.add(finding.formatLine()));
+lines.addAll(quarantine.formatLines());
             if (!disksToRetire.isEmpty()) {
                 lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
                         + " stands for every disk of its node except the present one: the original of a copy, or a disk"
@@ -132,7 +143,12 @@ final class RegionRecovery {
     }
 
     /** Returns the outcome of the last recovery of a serving jurisdiction. Its incarnation is 0 if there was none. */
-    Result readLastRecovery(RecoveryEvidence evidence) {
+    Result readLastRecovery(RecoveryEvidence evidence) { return readLastRecovery(evidence, List.of()); }
+
+/** Runs the step that follows the nodes' part of an interrupted recovery. The time of the loss is no longer known. */
+Result finishLastRecovery(RecoveryEvidence evidence) { return readLastRecovery(evidence, checkTransactions(Instant.now().minus(MAX_CHECKED_DURATION))); }
+
+private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck.Finding> partialTransactions) {
         List<ShardReport> answers = router.getClient(jurisdiction).asBlocking().getShardReports();
         List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(router.getTopology(), answers);
         RecoveryProcedure run = RecoveryProcedure.readFinishedRun(reports);
@@ -152,7 +168,7 @@ final class RegionRecovery {
                 QuarantineSummary.summarizeReports(answers),
                 listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
-                run.listRolledBackCustomers(),
+                run.listRolledBackCustomers(), partialTransactions,
                 DiskState.listDisksToRetire(router.getTopology(), answers));
     }
 
@@ -175,7 +191,7 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
-                    DiskState.listDisksToRetire(router.getTopology(), current.reports()));
+                    List.of(), DiskState.listDisksToRetire(router.getTopology(), current.reports()));
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -212,7 +228,7 @@ final class RegionRecovery {
                     0,
                     0,
                     0,
-                    QuarantineSummary.summarizeReports(List.of()),
+                    QuarantineSummary.summarizeReports(List.of()), List.of(),
                     List.of(),
                     List.of(),
                     List.of(),
@@ -229,7 +245,10 @@ final class RegionRecovery {
         procedure.addMovesAbroad(movesAbroad);
         procedure.addErasures(evidence.listErasureIds(erased), evidence.listErasureIds(erasedAbroad));
         procedure.addRevokedUsers(evidence.listRevokedUsers());
-        List<ShardReport> finalReports = runProcedure(procedure, current.reports());
+        Instant checkStart = computeCheckStart(reports);
+runProcedure(procedure, current.reports());
+List<TransactionCheck.Finding> partialTransactions = checkTransactions(checkStart);
+List<ShardReport> finalReports = fetchReports(router.getClient(jurisdiction));
         return new Result(
                 jurisdiction,
                 false,
@@ -246,11 +265,23 @@ final class RegionRecovery {
                 QuarantineSummary.summarizeReports(finalReports),
                 listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
-                procedure.listRolledBackCustomers(),
+                procedure.listRolledBackCustomers(), partialTransactions,
                 DiskState.listDisksToRetire(router.getTopology(), finalReports));
     }
 
-    private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
+    private Instant computeCheckStart(List<RecoveryProcedure.Report> reports) {
+Instant earliest = reports.stream().map(report -> Instant.ofEpochMilli(report.status().getRecovery().getNewestWriteMillis()))
+.filter(Instant.EPOCH::isBefore).max(Instant::compareTo).orElseGet(Instant::now).minus(MAX_CHECKED_DURATION);
+return RecoveryProcedure.findNewestWriteTime(router.getTopology(), reports).map(time -> time.minus(CHECK_MARGIN)).filter(earliest::isBefore).orElse(earliest);
+}
+
+private List<TransactionCheck.Finding> checkTransactions(Instant since) {
+Instant start = since.truncatedTo(ChronoUnit.SECONDS);
+console.printProgress("running 'transaction check --quarantine --since " + start + "'");
+return new TransactionCheck(router.getClient(jurisdiction), console).checkTransactions(start, true);
+}
+
+private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
         return evidence.listUncertain().stream().map(Digest::toString).toList();
     }
 
@@ -265,8 +296,8 @@ final class RegionRecovery {
         });
     }
 
-    /** Returns the reports in which every group serves. */
-    private List<ShardReport> runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
+    /** Returns when every group serves. */
+private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
         DomicileClient client = router.getClient(jurisdiction);
         ProgressThrottle progress = new ProgressThrottle(console::printProgress);
         List<ShardReport> answers = firstReports;
@@ -282,8 +313,7 @@ final class RegionRecovery {
             boolean isMapPublished = reports.stream()
                     .allMatch(report -> report.status().getRecovery().getMapVersion()
                             >= MapRanges.getFirstVersion(procedure.getIncarnation()));
-            if (order == null && isServing(health) && isMapPublished) {
-                return answers;
+            if (order == null && isServing(health) && isMapPublished) { return;
             }
             Set<String> awaited = procedure.listAwaitedJurisdictions(reports);
             progress.reportProgress(() -> awaited.isEmpty()

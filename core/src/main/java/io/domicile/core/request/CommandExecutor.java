@@ -16,6 +16,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.transaction.AuditExecutor;
 import io.domicile.core.transaction.ControlExecutor;
 import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.Quarantine;
@@ -48,6 +49,7 @@ public final class CommandExecutor {
     private final ReadExecutor reads;
     private final WriteExecutor writes;
     private final ControlExecutor controls;
+    private final AuditExecutor audits;
 
     public CommandExecutor(
             LocalShard localShard,
@@ -82,9 +84,10 @@ public final class CommandExecutor {
                 store,
                 deduplicator,
                 placements,
-                new PartExecutor(settings, counters, incarnations),
+                new PartExecutor(counters, incarnations),
                 responses);
-        controls = new ControlExecutor(settings, counters, store);
+        controls = new ControlExecutor(counters, store, incarnations);
+        audits = new AuditExecutor(store, incarnations);
     }
 
     void prefetchBatch(List<RequestView> batch) {
@@ -120,6 +123,9 @@ public final class CommandExecutor {
         if (request.hasTransactionControl()) {
             controls.tryReads(
                     Requests.getDigest(request.toMessage()), request.toMessage().getTransactionControl());
+        } else if (request.hasTransactionAudit()) {
+            audits.tryReads(
+                    Requests.getDigest(request.toMessage()), request.toMessage().getTransactionAudit());
         }
         TrialReads.readRecords(store, request);
         if (request.isWrite()) {
@@ -165,6 +171,11 @@ public final class CommandExecutor {
             return controls.execute(
                     customer,
                     request.toMessage().getTransactionControl(),
+                    responses.bindCall(responder, request.getCallId()));
+        } else if (request.hasTransactionAudit()) {
+            return audits.execute(
+                    customer,
+                    request.toMessage().getTransactionAudit(),
                     responses.bindCall(responder, request.getCallId()));
         } else if (request.refersToDuplicate()) {
             return tryDuplicateCommand(customer, request, responder);

@@ -20,8 +20,10 @@ import java.util.stream.Collectors;
 /** Decides which requests a quarantined customer accepts, and evaluates those that end a quarantine. */
 final class QuarantineCommands {
     /** With these, the customer is resident at its only home, and its records are a state that has existed. */
-    private static final Set<QuarantineReason> RELEASABLE_REASONS =
-            Set.of(QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
+    private static final Set<QuarantineReason> RELEASABLE_REASONS = Set.of(
+            QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION,
+            QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE,
+            QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
 
     private QuarantineCommands() {}
 
@@ -103,6 +105,9 @@ final class QuarantineCommands {
 
     static String describeReason(QuarantineReason reason) {
         String explanation = switch (reason) {
+            case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
+                "a recovery kept only some parts of a transaction across customers; an operator must run"
+                        + " 'transaction check', and then 'customer restore' or 'customer release'";
             case QUARANTINE_REASON_GAP ->
                 "a recovery lost earlier writes and kept later ones; an operator must run"
                         + " 'export --include-quarantined', correct the records, and run 'customer restore'";

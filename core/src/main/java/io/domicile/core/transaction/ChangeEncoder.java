@@ -1,6 +1,6 @@
 package io.domicile.core.transaction;
 
-import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
@@ -13,12 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of a {@link Change} that the steps of a transaction across customers share. */
 final class ChangeEncoder {
-    private final long linkRetentionMillis;
-    private final RecordView record = new RecordView();
 
-    ChangeEncoder(ShardSettings settings) {
-        linkRetentionMillis = settings.idempotencyRetentionMillis();
-    }
+    private final RecordView record = new RecordView();
 
     /** Adds a system record to the change with {@code header}. Without a {@code value}, it deletes the record. */
     void writeSystemRecord(ProtoWriter change, HeaderView header, Slice key, @Nullable Slice value) {
@@ -32,6 +28,15 @@ final class ChangeEncoder {
             CommittedPart part,
             List<Long> counterpartDigests,
             boolean hasUserMutations) {
+        if (part.getPartCount() > 1) {
+            writeLink(change, header, part, counterpartDigests);
+        }
+        if (hasUserMutations) {
+            change.writeMessage(Change.COMMITTED_PART_FIELD_NUMBER, part);
+        }
+    }
+
+    private void writeLink(ProtoWriter change, HeaderView header, CommittedPart part, List<Long> counterpartDigests) {
         TransactionLink link = TransactionLink.newBuilder()
                 .setNonce(part.getTransactionId().getNonce())
                 .setIncarnation(part.getTransactionId().getIncarnation())
@@ -43,10 +48,7 @@ final class ChangeEncoder {
                 header,
                 TransactionKeys.encodeLinkKey(part.getDecisionTime()),
                 new Slice().wrap(link.toByteArray()),
-                header.getWatermarkMillis() + linkRetentionMillis);
-        if (hasUserMutations) {
-            change.writeMessage(Change.COMMITTED_PART_FIELD_NUMBER, part);
-        }
+                header.getWatermarkMillis() + Limits.LINK_RETENTION_MILLIS);
     }
 
     private void writeRecord(

@@ -1,12 +1,12 @@
 package io.domicile.core.transaction;
 
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
@@ -22,11 +22,13 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Forget;
 import io.domicile.protocol.wire.Inquire;
 import io.domicile.protocol.wire.Intent;
+import io.domicile.protocol.wire.LinkPage;
 import io.domicile.protocol.wire.Resolve;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredDecision;
 import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.RecordStore;
 import java.util.LinkedHashSet;
@@ -40,7 +42,8 @@ import java.util.function.Consumer;
 public final class ControlExecutor {
     private final Counters counters;
     private final RecordStore store;
-    private final ChangeEncoder encoder;
+    private final LinkReader links;
+    private final ChangeEncoder encoder = new ChangeEncoder();
     private final Slice intentKey = Slice.copyOf(TransactionKeys.INTENT);
     private final ScanView decisionScan = new ScanView();
     private final HeaderView header = new HeaderView();
@@ -49,10 +52,11 @@ public final class ControlExecutor {
     private final ProtoWriter mutationWriter = new ProtoWriter();
     private final ProtoWriter changeWriter = new ProtoWriter();
 
-    public ControlExecutor(ShardSettings settings, Counters counters, RecordStore store) {
+    public ControlExecutor(Counters counters, RecordStore store, Incarnations incarnations) {
+        links = new LinkReader(store, incarnations);
         this.counters = counters;
         this.store = store;
-        encoder = new ChangeEncoder(settings);
+
         decisionScan.getPrefix().wrap(TransactionKeys.DECISION_PREFIX.toByteArray());
     }
 
@@ -200,6 +204,28 @@ public final class ControlExecutor {
                     record.getValue().parseMessage(StoredDecision.parser()).getDecisionTime(),
                     responder);
         }
+        if (links.isFromEarlierIncarnation(inquiry.getId().getIncarnation())
+                && Customers.isResident(customer.getPlacement())) {
+            // A recovery can lose a resolve whose decision is forgotten.
+            LinkPage page = links.readPage(
+                    customer.getDigest(),
+                    header.getGeneration(),
+                    Math.max(inquiry.getPrepareTime(), inquiry.getSearchedTime()));
+            if (page == null) {
+                customer.requestNextStep();
+                return false;
+            }
+            for (TransactionLink link : page.getLinksList()) {
+                if (link.getNonce() == inquiry.getId().getNonce()) {
+                    return answerAfterPending(customer, link.getDecisionTime(), responder);
+                }
+            }
+            if (page.getNextAfterTime() != 0) {
+                responder.accept(Response.newBuilder()
+                        .setControlResult(ControlResult.newBuilder().setSearchedTime(page.getNextAfterTime())));
+                return true;
+            }
+        }
         // The ballot of the transaction is at most the time of this prepare.
         long fenceBallot = Math.max(work.getFenceBallot(), inquiry.getPrepareTime());
         Works.raiseCommitTime(header, fenceBallot);
@@ -244,19 +270,19 @@ public final class ControlExecutor {
         Works.setWork(header, work, customer.getPartition().getHybridClock().getMedianTime());
         customer.beginChange(changeWriter, header);
         changeWriter.writeRawBytes(mutationWriter.getSlice());
-        customer.propose(changeWriter.getSlice(), createCompletion(0, responder));
+        customer.propose(changeWriter.getSlice(), createCompletion(createResult(0), responder));
         return true;
     }
 
     private static boolean answerAfterPending(
             OwnedCustomer customer, long decisionTime, Consumer<Response.Builder> responder) {
-        customer.awaitPending(createCompletion(decisionTime, responder));
+        customer.awaitPending(createCompletion(createResult(decisionTime), responder));
         return true;
     }
 
-    private static Completion createCompletion(long decisionTime, Consumer<Response.Builder> responder) {
-        return committed -> responder.accept(
-                committed ? createResult(decisionTime) : createUnavailable("the leader changed during the request"));
+    static Completion createCompletion(Response.Builder result, Consumer<Response.Builder> responder) {
+        return committed ->
+                responder.accept(committed ? result : createUnavailable("the leader changed during the request"));
     }
 
     private static boolean hasIntent(Work work, TransactionId id) {

@@ -1,6 +1,5 @@
 package io.domicile.core.transaction;
 
-import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -30,14 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class PartExecutor {
     private final Counters counters;
     private final Incarnations incarnations;
-    private final ChangeEncoder encoder;
+    private final ChangeEncoder encoder = new ChangeEncoder();
     private final ProtoWriter intentWriter = new ProtoWriter();
     private final Slice intentKey = Slice.copyOf(TransactionKeys.INTENT);
 
-    public PartExecutor(ShardSettings settings, Counters counters, Incarnations incarnations) {
+    public PartExecutor(Counters counters, Incarnations incarnations) {
         this.counters = counters;
         this.incarnations = incarnations;
-        encoder = new ChangeEncoder(settings);
     }
 
     /** Returns whether {@code part} must wait for the customer's next change. */
@@ -69,7 +67,7 @@ public final class PartExecutor {
             counters.count(Counter.TRANSACTIONS_FENCED);
             return createConflict(
                     "the locks of the other parts may have timed out",
-                    Conflict.newBuilder().setMinPrepareTime(header.getCommitTime()));
+                    Conflict.newBuilder().setMinPrepareTime(header.getCommitTime() - 1));
         }
         return null;
     }

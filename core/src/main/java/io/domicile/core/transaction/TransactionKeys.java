@@ -44,7 +44,9 @@ public final class TransactionKeys {
         return new Slice().wrap(key.putLong(decisionTime).array());
     }
 
-    private static ByteBuffer skipPrefix(Slice key) {
+    static long decodeLinkKey(Slice key) { return skipPrefix(key).getLong(); }
+
+private static ByteBuffer skipPrefix(Slice key) {
         return ByteBuffer.wrap(key.getArray(), key.getOffset() + PREFIX_BYTES, key.getLength() - PREFIX_BYTES);
     }
 

@@ -60,7 +60,7 @@ public final class WorkAgent {
         for (DueCustomer customer : customers) {
             Intent intent = customer.intent();
             if (intent != null) {
-                startTask(new Task(customer.digest(), true), () -> completeIntent(customer.digest(), intent));
+                startTask(new Task(customer.digest(), true), () -> completeIntent(customer.digest(), intent, 0));
             }
             if (customer.needsCleanup()) {
                 startTask(new Task(customer.digest(), false), () -> completeDecisions(customer.digest()));
@@ -74,12 +74,16 @@ public final class WorkAgent {
         }
     }
 
-    private CompletableFuture<ControlResult> completeIntent(Digest digest, Intent intent) {
+    private CompletableFuture<ControlResult> completeIntent(Digest digest, Intent intent, long searchedTime) {
         Digest decider = new Digest(intent.getDeciderDigestHigh(), intent.getDeciderDigestLow());
-        Inquire.Builder inquiry =
-                Inquire.newBuilder().setId(intent.getTransactionId()).setPrepareTime(intent.getPrepareTime());
+        Inquire.Builder inquiry = Inquire.newBuilder()
+                .setId(intent.getTransactionId())
+                .setPrepareTime(intent.getPrepareTime())
+                .setSearchedTime(searchedTime);
         return sendControl(decider, TransactionControl.newBuilder().setInquire(inquiry))
-                .thenCompose(result -> resolveIntent(digest, intent.getTransactionId(), result.getDecisionTime()));
+                .thenCompose(result -> result.getSearchedTime() != 0
+                        ? completeIntent(digest, intent, result.getSearchedTime())
+                        : resolveIntent(digest, intent.getTransactionId(), result.getDecisionTime()));
     }
 
     private CompletableFuture<ControlResult> completeDecisions(Digest decider) {

@@ -50,7 +50,10 @@ public final class RequestView {
             .toArray(CommandCase[]::new);
 
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
-    private static final int MAX_PART_FIELD_BYTES = 4_096;
+    /** A longer part is first checked against {@link #MAX_FIELDS}. */
+private static final int MAX_UNCHECKED_PART_BYTES = 512;
+
+private static final Parser<TransactionPart> PART_PARSER = DiscardUnknownFieldsParser.wrap(TransactionPart.parser());
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
     private final ProtoReader reader = new ProtoReader();
@@ -308,6 +311,10 @@ public final class RequestView {
         return commandNumber == Request.TRANSACTION_CONTROL_FIELD_NUMBER;
     }
 
+    public boolean hasTransactionAudit() {
+        return commandNumber == Request.TRANSACTION_AUDIT_FIELD_NUMBER;
+    }
+
     public boolean hasScan() {
         return commandNumber == Request.SCAN_FIELD_NUMBER;
     }
@@ -398,7 +405,7 @@ public final class RequestView {
                 case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
                 case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
-                case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart();
+                case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart(tag);
                 case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());
                 case (Request.TRANSACTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
@@ -416,13 +423,13 @@ public final class RequestView {
         }
     }
 
-    private TransactionPart readPart() {
-        Slice fields = reader.readBytes(new Slice());
-        if (part != null || fields.getLength() > MAX_PART_FIELD_BYTES) {
-            throw new MalformedMessageException("field part is repeated or exceeds " + MAX_PART_FIELD_BYTES + " bytes");
-        }
-        return fields.parseMessage(TransactionPart.parser());
-    }
+private TransactionPart readPart(int tag) {
+if (part != null) { throw new MalformedMessageException("a request has two parts"); }
+int offset = reader.getPosition();
+Slice fields = new ProtoReader().wrap(new Slice().wrap(encoded.getArray(), offset, encoded.getEndOffset() - offset)).readBytes(new Slice());
+if (fields.getLength() > MAX_UNCHECKED_PART_BYTES) { skipNestedFields(Request.getDescriptor(), tag); } else { reader.skipField(tag); }
+return fields.parseMessage(PART_PARSER);
+}
 
     private void readString(String name, Slice target) {
         if (!reader.readBytes(target).isValidUtf8()) {

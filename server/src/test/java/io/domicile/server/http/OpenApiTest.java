@@ -14,6 +14,7 @@ import io.domicile.protocol.Permission;
 import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.OperationJson;
+import io.domicile.server.json.PartsJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.ScanPageJson;
@@ -122,7 +123,7 @@ class OpenApiTest {
                 Map.entry("Rehome", Gateway.RehomeJson.class),
                 Map.entry("Placement", PlacementJson.class),
                 Map.entry("Transaction", TransactionJson.class),
-                Map.entry("Operation", OperationJson.class),
+                Map.entry("Parts", PartsJson.class), Map.entry("Part", PartsJson.PartJson.class), Map.entry("PartResults", PartsJson.ResultsJson.class), Map.entry("Operation", OperationJson.class),
                 Map.entry("TransactionResult", TransactionResultJson.class),
                 Map.entry("OperationResult", TransactionResultJson.ResultJson.class),
                 Map.entry("ScanPage", ScanPageJson.class),

@@ -53,7 +53,7 @@ final class FaultScript {
     final List<Customer> neighbors;
 
     private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
-    private final Recorder recorder = new Recorder(environment);
+    final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
 
     private FaultScript(Topology topology, ShardSettings settings, List<Integer> growingJurisdictions) {

@@ -124,7 +124,7 @@ final class LivenessChecker {
                     request,
                     response -> hasFailure(response, FailureCode.FAILURE_CODE_RECORDS_DAMAGED));
         }
-        List<StoredRecord> exported = awaitRecords(customer, QuarantineSteps.createExport(customer, false));
+        List<StoredRecord> exported = awaitExport(customer);
         PlacementTracker tracker = cluster.monitor.getTracker(customer);
         if (Quarantine.getReasons(tracker.getLatestHeader(owner).getPlacement())
                 .contains(QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE)) {
@@ -152,7 +152,10 @@ final class LivenessChecker {
         return awaitRecords(customer, createFullScan(customer).get());
     }
 
-    private List<StoredRecord> awaitRecords(Customer customer, Request scan) {
+    /** Like {@link #awaitRecords}, also for a quarantined resident. */
+List<StoredRecord> awaitExport(Customer customer) { return awaitRecords(customer, QuarantineSteps.createExport(customer, false)); }
+
+private List<StoredRecord> awaitRecords(Customer customer, Request scan) {
         List<StoredRecord> records = new ArrayList<>();
         int owner = cluster.monitor.getTracker(customer).getOwner();
         expectResponse(cluster.listClients(owner).getFirst(), customer, scan, response -> {

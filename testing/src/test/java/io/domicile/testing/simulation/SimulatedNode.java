@@ -1,5 +1,8 @@
 package io.domicile.testing.simulation;
 
+import java.util.function.Predicate;
+import io.domicile.protocol.wire.Request;
+
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
@@ -49,6 +52,9 @@ final class SimulatedNode implements DiskListener {
 
     /** The work agent starts no work. */
     boolean skipsWorkRounds;
+
+/** The requests of the work agent that fail without effect. */
+Predicate<Request> failedWorkRequests = _ -> false;
 
     /** They apply from the next start on, and must have the format of {@link LogSettings#SIMULATION}. */
     LogSettings logSettings = LogSettings.SIMULATION;

@@ -121,7 +121,8 @@ final class Simulation {
         disasters.forEach(
                 disaster -> liveness.waitUntilResolved(Disaster.SETTLE_TIMEOUT_MILLIS, disaster::findBrokenPromise));
         if (disasters.stream().anyMatch(Disaster::hasLostState)) {
-            runAfterRecovery(cluster, workload, faults, liveness);
+            transfers.ifPresent(each -> each.auditRecoveries(liveness::awaitExport));
+runAfterRecovery(cluster, workload, faults, liveness);
         }
         if (scenario.endsDegraded()) {
             environment.trace(TraceLevel.EVENTS, () -> "PHASE: service under one fault per jurisdiction");

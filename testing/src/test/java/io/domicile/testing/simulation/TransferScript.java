@@ -1,0 +1,158 @@
+package io.domicile.testing.simulation;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.CustomerHeader;
+import java.util.List;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.PlacementResult;
+import java.util.function.Predicate;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.TransactionResult;
+
+/** A {@link FaultScript} with a payer and a payee in different partitions, and a coordinator whose steps a test can hold. */
+final class TransferScript {
+    static final Predicate<Request> DECIDE = request -> request.getPart().hasDecide();
+    static final Predicate<Request> RESOLVE = request -> request.getTransactionControl().hasResolve();
+    static final long INITIAL_BALANCE = 100;
+
+    final FaultScript script;
+    final Customer payer;
+    final Customer payee;
+    final SimulatedCoordinator coordinator;
+    private final List<Runnable> heldSteps = new ArrayList<>();
+    private Predicate<Request> holdFilter = _ -> false;
+
+    private TransferScript(FaultScript script) {
+        this.script = script;
+        payer = script.neighbors.getLast();
+        payee = script.customer;
+        coordinator = startCoordinator(EU);
+    }
+
+    /** Runs {@code steps} once the payer has {@link #INITIAL_BALANCE}. Both customers are at home in {@code eu-1}. */
+    static void run(Consumer<TransferScript> steps) {
+        run(ShardSettings.DEFAULT, steps);
+    }
+
+    static void run(ShardSettings settings, Consumer<TransferScript> steps) {
+        FaultScript.runWithNeighbors(2, settings, script -> {
+            script.neighbors.forEach(neighbor -> script.recorder.recordAssumedCall(
+                    neighbor,
+                    Request.newBuilder().setCreateCustomer(CreateCustomer.getDefaultInstance()),
+                    Response.newBuilder().setPlacement(PlacementResult.getDefaultInstance())));
+            TransferScript transfers = new TransferScript(script);
+            transfers.call(EU, transfers.payer, createAdd(transfers.payer, INITIAL_BALANCE));
+            steps.accept(transfers);
+        });
+    }
+
+    SimulatedCoordinator startCoordinator(int jurisdiction) {
+        Cluster cluster = script.cluster;
+        return new SimulatedCoordinator(
+                cluster,
+                script.recorder,
+                cluster.listClients(jurisdiction).getLast().machine,
+                cluster.environment.createRandom("coordinator " + script.getNowMillis()),
+                (request, sender) -> {
+                    if (holdFilter.test(request)) {
+                        heldSteps.add(sender);
+                    } else {
+                        sender.run();
+                    }
+                });
+    }
+
+    /** Starts a payment of 10, and returns when its {@code step} is held. */
+    CompletableFuture<Outcome<TransactionResult>> payUntil(Predicate<Request> step, String key) {
+        holdFilter = step;
+        CompletableFuture<Outcome<TransactionResult>> outcome = startPayment(coordinator, payer, payee, 10, key);
+        script.waitUntil(() -> !heldSteps.isEmpty());
+        holdFilter = _ -> false;
+        return outcome;
+    }
+
+    void releaseSteps() {
+        heldSteps.forEach(Runnable::run);
+        heldSteps.clear();
+    }
+
+    Outcome<TransactionResult> pay(long amount, String key) {
+        return await(startPayment(coordinator, payer, payee, amount, key));
+    }
+
+    static CompletableFuture<Outcome<TransactionResult>> startPayment(SimulatedCoordinator sender, Customer from, Customer to, long amount, String key) {
+        CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
+        sender.transactAcross(
+                List.of(from, to),
+                List.of(createAdd(from, -amount).setIdempotencyKey(ByteString.copyFromUtf8(key)).build(), createAdd(to, amount).build()),
+                outcome::complete);
+        return outcome;
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        script.waitUntil(future::isDone);
+        return future.join();
+    }
+
+    CompletableFuture<Response> startCall(int jurisdiction, Customer customer, Request.Builder request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        script.recorder.makeCall(script.cluster.listClients(jurisdiction).getLast(), customer, request.build(), call -> response.complete(call.response()));
+        return response;
+    }
+
+    Response call(int jurisdiction, Customer customer, Request.Builder request) {
+        return await(startCall(jurisdiction, customer, request));
+    }
+
+    void setAgentsPaused(boolean paused) {
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = paused);
+    }
+
+    /** Requires that exactly {@code amount} has gone from the payer to the payee, wherever they reside. */
+    void assertPaid(long amount) {
+        assertThat(List.of(readBalance(payer), readBalance(payee))).containsExactly(INITIAL_BALANCE - amount, amount);
+    }
+
+    long readBalance(Customer customer) {
+        Response response = call(script.cluster.monitor.getTracker(customer).getOwner(), customer, createRead(customer));
+        assertThat(response.getFailure().getDetail()).isEmpty();
+        ByteString value = response.getTransaction().getResults(0).getValue();
+        return value.isEmpty() ? 0 : Long.parseLong(value.toStringUtf8());
+    }
+
+    CustomerHeader getHeader(Customer customer) {
+        return script.cluster.monitor.getTracker(customer).getStoredHeader(EU);
+    }
+
+    static Request.Builder createRead(Customer customer) {
+        return customer.createRequest().setTransaction(Transaction.newBuilder().addOperations(createAccess(customer)));
+    }
+
+    static Request.Builder createAdd(Customer customer, long amount) {
+        Operation.Builder add = createAccess(customer).setType(OperationType.OPERATION_TYPE_ADD).setAmount(amount).setMin(0);
+        return customer.createRequest().setTransaction(Transaction.newBuilder().addOperations(add));
+    }
+
+    /** An empty {@code destination} erases the customer. */
+    static Request.Builder createMove(Customer customer, String destination) {
+        return customer.createRequest().setStartMove(StartMove.newBuilder().setDestinationJurisdiction(destination));
+    }
+
+    private static Operation.Builder createAccess(Customer customer) {
+        return Operation.newBuilder().setKey(ByteString.copyFromUtf8("balance" + Markers.createContentsMarker(customer.index())));
+    }
+}
