@@ -50,10 +50,9 @@ public final class RequestView {
             .toArray(CommandCase[]::new);
 
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
-    /** A longer part is first checked against {@link #MAX_FIELDS}. */
-private static final int MAX_UNCHECKED_PART_BYTES = 512;
 
-private static final Parser<TransactionPart> PART_PARSER = DiscardUnknownFieldsParser.wrap(TransactionPart.parser());
+    private static final Parser<TransactionPart> PART_PARSER =
+            DiscardUnknownFieldsParser.wrap(TransactionPart.parser());
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
 
     private final ProtoReader reader = new ProtoReader();
@@ -423,13 +422,15 @@ private static final Parser<TransactionPart> PART_PARSER = DiscardUnknownFieldsP
         }
     }
 
-private TransactionPart readPart(int tag) {
-if (part != null) { throw new MalformedMessageException("a request has two parts"); }
-int offset = reader.getPosition();
-Slice fields = new ProtoReader().wrap(new Slice().wrap(encoded.getArray(), offset, encoded.getEndOffset() - offset)).readBytes(new Slice());
-if (fields.getLength() > MAX_UNCHECKED_PART_BYTES) { skipNestedFields(Request.getDescriptor(), tag); } else { reader.skipField(tag); }
-return fields.parseMessage(PART_PARSER);
-}
+    private TransactionPart readPart(int tag) {
+        if (part != null) {
+            throw new MalformedMessageException("a request has two parts");
+        }
+        int offset = reader.getPosition();
+        skipNestedFields(Request.getDescriptor(), tag);
+        Slice field = new Slice().wrap(encoded.getArray(), offset, reader.getPosition() - offset);
+        return new ProtoReader().wrap(field).readBytes(new Slice()).parseMessage(PART_PARSER);
+    }
 
     private void readString(String name, Slice target) {
         if (!reader.readBytes(target).isValidUtf8()) {

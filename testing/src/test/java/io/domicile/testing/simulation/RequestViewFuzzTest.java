@@ -30,7 +30,7 @@ class RequestViewFuzzTest {
 
     /** The getters that have no counterpart in the generated message. */
     private static final Set<String> DERIVED_GETTERS =
-            Set.of("getRemainingMillis", "getEncoded", "getEncodedCommand", "getOperationCount");
+            Set.of("getRemainingMillis", "getEncoded", "getEncodedCommand", "getOperationCount", "hasMutation");
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RequestView view = new RequestView();
@@ -61,7 +61,7 @@ class RequestViewFuzzTest {
             } catch (MalformedMessageException e) {
                 if (expected != null) {
                     // The library accepts groups, and some varints whose tenth byte has the continuation bit.
-                    assertThat(e).hasMessageMatching("a request has two commands|unsupported wire type 3|a varint .*");
+                    assertThat(e).hasMessageMatching("a request has two (commands|parts)|unsupported wire type 3|a varint .*");
                 }
                 continue;
             }
