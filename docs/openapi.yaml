@@ -1067,7 +1067,7 @@ components:
             - outcome_unknown
         detail: {type: string}
         retryable: {type: boolean}
-        part: {type: integer, description: The index of the failed part of a transaction across customers.}
         operation_index: {type: integer}
         jurisdiction: {type: string, description: "With epoch, a hint of where the customer resides."}
         epoch: {type: integer, format: int64, description: "Without jurisdiction, the current epoch."}
+        part: {type: integer, description: The index of the failed part of a transaction across customers.}

@@ -1,7 +1,5 @@
 package io.domicile.cli;
 
-import io.domicile.cli.operator.TransactionAuditCommand;
-
 import io.domicile.cli.audit.AuditCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
@@ -26,6 +24,7 @@ import io.domicile.cli.operator.NodeCommand;
 import io.domicile.cli.operator.ReceiptCommand;
 import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.operator.StatusCommand;
+import io.domicile.cli.operator.TransactionAuditCommand;
 import io.domicile.cli.transfer.ExportCommand;
 import io.domicile.cli.transfer.ImportCommand;
 import io.domicile.cli.viewer.ConsoleCommand;
@@ -132,7 +131,7 @@ public final class Main {
                 new NodeCommand(console),
                 new RegionCommand(console),
                 new TransactionAuditCommand(console),
-new DiskCommand(console),
+                new DiskCommand(console),
                 new MoveCommand(console),
                 new ReceiptCommand(console),
                 new AuditCommand(console),

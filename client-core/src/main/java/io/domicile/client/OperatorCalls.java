@@ -1,7 +1,6 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.ShardAddress;
-import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;

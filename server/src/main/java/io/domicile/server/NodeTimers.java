@@ -1,7 +1,5 @@
 package io.domicile.server;
 
-import io.domicile.protocol.wire.Response;
-
 import io.domicile.client.DomicileClient;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.BalancerSettings;
@@ -10,6 +8,7 @@ import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Clock;
+import io.domicile.protocol.wire.Response;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
@@ -83,8 +82,9 @@ final class NodeTimers implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void startWorkAgent(ShardRunner shard, DomicileClient client) {
-        WorkAgent agent =
-                new WorkAgent(client.getJurisdiction(), request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult));
+        WorkAgent agent = new WorkAgent(
+                client.getJurisdiction(),
+                request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult));
         AtomicBoolean isPolling = new AtomicBoolean();
         Runnable tick = () -> {
             if (!isPolling.getAndSet(true)) {

@@ -27,7 +27,16 @@ import org.junit.jupiter.api.Test;
 /** A node checks each command itself, whatever the Java client and the command line check before. */
 class CommandValidationTest extends ClusterFixture {
     private static final Set<String> APP_COMMANDS = Set.of(
-            "transaction", "scan", "probe", "create_customer", "locate", "rehome", "get_topology", "renew_lease", "transaction_control");
+            "transaction",
+            "scan",
+            "probe",
+            "create_customer",
+            "locate",
+            "rehome",
+            "get_topology",
+            "renew_lease",
+            "renew_leases",
+            "transaction_control");
 
     @BeforeEach
     void startNodes() throws IOException, InterruptedException {

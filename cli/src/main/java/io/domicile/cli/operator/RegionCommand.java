@@ -118,7 +118,9 @@ public final class RegionCommand {
                     acceptsLostErasures);
             RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence, attestation);
             RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
-                    ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence)).map(_ -> recovery.finishLastRecovery(evidence)).orElse(result)
+                    ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence))
+                            .map(_ -> recovery.finishLastRecovery(evidence))
+                            .orElse(result)
                     : result;
             console.printResult(reported, reported::formatText);
             if (result.incarnation() > 0) {

@@ -1,7 +1,5 @@
 package io.domicile.cli.operator;
 
-import java.time.Instant;
-
 import static io.domicile.cli.console.CommandException.requireArgument;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -26,6 +24,7 @@ import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +38,11 @@ final class RegionRecovery {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_FAILED_ORDER_COUNT = 10;
 
-/** Covers the differences between the nodes' clocks. */
-private static final Duration CHECK_MARGIN = Duration.ofMinutes(1);
+    /** Covers the differences between the nodes' clocks. */
+    private static final Duration CHECK_MARGIN = Duration.ofMinutes(1);
 
-/** The link of an older transaction may have expired at one of its customers, which would look like a loss. */
-private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LINK_RETENTION_MILLIS * 5 / 6);
-
+    /** The link of an older transaction may have expired at one of its customers, which would look like a loss. */
+    private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LINK_RETENTION_MILLIS * 5 / 6);
 
     private final Router router;
     private final Console console;
@@ -80,7 +78,8 @@ private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LI
             @JsonUnwrapped QuarantineSummary quarantine,
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
-            List<String> rolledBackCustomers, List<TransactionCheck.Finding> partialTransactions,
+            List<String> rolledBackCustomers,
+            List<TransactionCheck.Finding> partialTransactions,
             List<DiskState> disksToRetire) {
         String formatText() {
             if (preview) {
@@ -93,7 +92,7 @@ private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LI
                 addOutcome(lines);
             }
             partialTransactions.forEach(finding -> lines.add(finding.formatLine()));
-lines.addAll(quarantine.formatLines());
+            lines.addAll(quarantine.formatLines());
             if (!disksToRetire.isEmpty()) {
                 lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
                         + " stands for every disk of its node except the present one: the original of a copy, or a disk"
@@ -143,12 +142,16 @@ lines.addAll(quarantine.formatLines());
     }
 
     /** Returns the outcome of the last recovery of a serving jurisdiction. Its incarnation is 0 if there was none. */
-    Result readLastRecovery(RecoveryEvidence evidence) { return readLastRecovery(evidence, List.of()); }
+    Result readLastRecovery(RecoveryEvidence evidence) {
+        return readLastRecovery(evidence, List.of());
+    }
 
-/** Runs the step that follows the nodes' part of an interrupted recovery. The time of the loss is no longer known. */
-Result finishLastRecovery(RecoveryEvidence evidence) { return readLastRecovery(evidence, checkTransactions(Instant.now().minus(MAX_CHECKED_DURATION))); }
+    /** Runs the step that follows the nodes' part of an interrupted recovery. The time of the loss is no longer known. */
+    Result finishLastRecovery(RecoveryEvidence evidence) {
+        return readLastRecovery(evidence, checkTransactions(Instant.now().minus(MAX_CHECKED_DURATION)));
+    }
 
-private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck.Finding> partialTransactions) {
+    private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck.Finding> partialTransactions) {
         List<ShardReport> answers = router.getClient(jurisdiction).asBlocking().getShardReports();
         List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(router.getTopology(), answers);
         RecoveryProcedure run = RecoveryProcedure.readFinishedRun(reports);
@@ -168,7 +171,8 @@ private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck
                 QuarantineSummary.summarizeReports(answers),
                 listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
-                run.listRolledBackCustomers(), partialTransactions,
+                run.listRolledBackCustomers(),
+                partialTransactions,
                 DiskState.listDisksToRetire(router.getTopology(), answers));
     }
 
@@ -191,7 +195,8 @@ private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck
                     List.of(),
                     List.of(),
                     List.of(),
-                    List.of(), DiskState.listDisksToRetire(router.getTopology(), current.reports()));
+                    List.of(),
+                    DiskState.listDisksToRetire(router.getTopology(), current.reports()));
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -228,7 +233,8 @@ private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck
                     0,
                     0,
                     0,
-                    QuarantineSummary.summarizeReports(List.of()), List.of(),
+                    QuarantineSummary.summarizeReports(List.of()),
+                    List.of(),
                     List.of(),
                     List.of(),
                     List.of(),
@@ -246,9 +252,9 @@ private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck
         procedure.addErasures(evidence.listErasureIds(erased), evidence.listErasureIds(erasedAbroad));
         procedure.addRevokedUsers(evidence.listRevokedUsers());
         Instant checkStart = computeCheckStart(reports);
-runProcedure(procedure, current.reports());
-List<TransactionCheck.Finding> partialTransactions = checkTransactions(checkStart);
-List<ShardReport> finalReports = fetchReports(router.getClient(jurisdiction));
+        runProcedure(procedure, current.reports());
+        List<TransactionCheck.Finding> partialTransactions = checkTransactions(checkStart);
+        List<ShardReport> finalReports = fetchReports(router.getClient(jurisdiction));
         return new Result(
                 jurisdiction,
                 false,
@@ -265,23 +271,32 @@ List<ShardReport> finalReports = fetchReports(router.getClient(jurisdiction));
                 QuarantineSummary.summarizeReports(finalReports),
                 listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
-                procedure.listRolledBackCustomers(), partialTransactions,
+                procedure.listRolledBackCustomers(),
+                partialTransactions,
                 DiskState.listDisksToRetire(router.getTopology(), finalReports));
     }
 
     private Instant computeCheckStart(List<RecoveryProcedure.Report> reports) {
-Instant earliest = reports.stream().map(report -> Instant.ofEpochMilli(report.status().getRecovery().getNewestWriteMillis()))
-.filter(Instant.EPOCH::isBefore).max(Instant::compareTo).orElseGet(Instant::now).minus(MAX_CHECKED_DURATION);
-return RecoveryProcedure.findNewestWriteTime(router.getTopology(), reports).map(time -> time.minus(CHECK_MARGIN)).filter(earliest::isBefore).orElse(earliest);
-}
+        Instant earliest = reports.stream()
+                .map(report ->
+                        Instant.ofEpochMilli(report.status().getRecovery().getNewestWriteMillis()))
+                .filter(Instant.EPOCH::isBefore)
+                .max(Instant::compareTo)
+                .orElseGet(Instant::now)
+                .minus(MAX_CHECKED_DURATION);
+        return RecoveryProcedure.findNewestWriteTime(router.getTopology(), reports)
+                .map(time -> time.minus(CHECK_MARGIN))
+                .filter(earliest::isBefore)
+                .orElse(earliest);
+    }
 
-private List<TransactionCheck.Finding> checkTransactions(Instant since) {
-Instant start = since.truncatedTo(ChronoUnit.SECONDS);
-console.printProgress("running 'transaction check --quarantine --since " + start + "'");
-return new TransactionCheck(router.getClient(jurisdiction), console).checkTransactions(start, true);
-}
+    private List<TransactionCheck.Finding> checkTransactions(Instant since) {
+        Instant start = since.truncatedTo(ChronoUnit.SECONDS);
+        console.printProgress("running 'transaction check --quarantine --since " + start + "'");
+        return new TransactionCheck(router.getClient(jurisdiction), console).checkTransactions(start, true);
+    }
 
-private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
+    private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
         return evidence.listUncertain().stream().map(Digest::toString).toList();
     }
 
@@ -297,7 +312,7 @@ private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
     }
 
     /** Returns when every group serves. */
-private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
+    private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
         DomicileClient client = router.getClient(jurisdiction);
         ProgressThrottle progress = new ProgressThrottle(console::printProgress);
         List<ShardReport> answers = firstReports;
@@ -313,7 +328,8 @@ private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstRe
             boolean isMapPublished = reports.stream()
                     .allMatch(report -> report.status().getRecovery().getMapVersion()
                             >= MapRanges.getFirstVersion(procedure.getIncarnation()));
-            if (order == null && isServing(health) && isMapPublished) { return;
+            if (order == null && isServing(health) && isMapPublished) {
+                return;
             }
             Set<String> awaited = procedure.listAwaitedJurisdictions(reports);
             progress.reportProgress(() -> awaited.isEmpty()

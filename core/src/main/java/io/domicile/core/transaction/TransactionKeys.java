@@ -44,9 +44,11 @@ public final class TransactionKeys {
         return new Slice().wrap(key.putLong(decisionTime).array());
     }
 
-    static long decodeLinkKey(Slice key) { return skipPrefix(key).getLong(); }
+    static long decodeLinkKey(Slice key) {
+        return skipPrefix(key).getLong();
+    }
 
-private static ByteBuffer skipPrefix(Slice key) {
+    private static ByteBuffer skipPrefix(Slice key) {
         return ByteBuffer.wrap(key.getArray(), key.getOffset() + PREFIX_BYTES, key.getLength() - PREFIX_BYTES);
     }
 

@@ -275,7 +275,7 @@ public final class RequestView {
 
     /** See {@link Requests#isWrite}. */
     public boolean isWrite() {
-        return isWrite || part != null;
+        return isWrite || (part != null && hasTransaction());
     }
 
     /** Returns whether an operation of the transaction changes a record. */

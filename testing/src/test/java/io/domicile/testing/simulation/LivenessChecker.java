@@ -153,9 +153,11 @@ final class LivenessChecker {
     }
 
     /** Like {@link #awaitRecords}, also for a quarantined resident. */
-List<StoredRecord> awaitExport(Customer customer) { return awaitRecords(customer, QuarantineSteps.createExport(customer, false)); }
+    List<StoredRecord> awaitExport(Customer customer) {
+        return awaitRecords(customer, QuarantineSteps.createExport(customer, false));
+    }
 
-private List<StoredRecord> awaitRecords(Customer customer, Request scan) {
+    private List<StoredRecord> awaitRecords(Customer customer, Request scan) {
         List<StoredRecord> records = new ArrayList<>();
         int owner = cluster.monitor.getTracker(customer).getOwner();
         expectResponse(cluster.listClients(owner).getFirst(), customer, scan, response -> {

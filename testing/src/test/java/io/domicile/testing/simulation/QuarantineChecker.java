@@ -110,7 +110,7 @@ final class QuarantineChecker {
             case QUARANTINE_REASON_UNDONE_MOVE, QUARANTINE_REASON_UNPROVEN_COPY, QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
                 lossCounts[jurisdiction] > 0 && Arrays.stream(lossCounts).sum() > 1;
             case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;
-case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
+            case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
         };
     }

@@ -61,7 +61,9 @@ class RequestViewFuzzTest {
             } catch (MalformedMessageException e) {
                 if (expected != null) {
                     // The library accepts groups, and some varints whose tenth byte has the continuation bit.
-                    assertThat(e).hasMessageMatching("a request has two (commands|parts)|unsupported wire type 3|a varint .*");
+                    assertThat(e)
+                            .hasMessageMatching(
+                                    "a request has two (commands|parts)|unsupported wire type 3|a varint .*");
                 }
                 continue;
             }

@@ -1,14 +1,13 @@
 package io.domicile.testing.simulation;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.domicile.protocol.wire.LinkPage;
-import java.util.List;
-import io.domicile.protocol.wire.Request;
 import io.domicile.client.internal.TransactionAuditor;
-
 import io.domicile.client.internal.TransactionAuditor.PartialTransaction;
+import io.domicile.protocol.wire.LinkPage;
+import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the last step of {@code region recover}, the search for partial transactions, in a jurisdiction without faults. */
 final class SimulatedAudit {
@@ -23,8 +22,10 @@ final class SimulatedAudit {
             return page;
         });
         List<PartialTransaction> found = new ArrayList<>();
-        cluster.monitor.customers.forEach(customer -> found.addAll(awaitResult(cluster, auditor.checkCustomer(customer.digest(), 0))));
-        found.forEach(each -> each.customers().forEach(digest -> awaitResult(cluster, auditor.quarantineCustomer(digest))));
+        cluster.monitor.customers.forEach(
+                customer -> found.addAll(awaitResult(cluster, auditor.checkCustomer(customer.digest(), 0))));
+        found.forEach(
+                each -> each.customers().forEach(digest -> awaitResult(cluster, auditor.quarantineCustomer(digest))));
         cluster.environment.addCount("partial_transactions_found", found.size());
         return found;
     }

@@ -1,12 +1,10 @@
 package io.domicile.testing.simulation;
 
-import java.util.function.Predicate;
-import io.domicile.protocol.wire.Request;
-
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.wal.CommitCycle;
@@ -19,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** One node: its disk, its process, and the supervisor that restarts the process unless a fault holds it down. */
 final class SimulatedNode implements DiskListener {
@@ -53,8 +52,8 @@ final class SimulatedNode implements DiskListener {
     /** The work agent starts no work. */
     boolean skipsWorkRounds;
 
-/** The requests of the work agent that fail without effect. */
-Predicate<Request> failedWorkRequests = _ -> false;
+    /** The requests of the work agent that fail without effect. */
+    Predicate<Request> failedWorkRequests = _ -> false;
 
     /** They apply from the next start on, and must have the format of {@link LogSettings#SIMULATION}. */
     LogSettings logSettings = LogSettings.SIMULATION;

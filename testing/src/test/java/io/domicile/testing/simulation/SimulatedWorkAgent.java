@@ -56,7 +56,9 @@ final class SimulatedWorkAgent {
     private CompletableFuture<ControlResult> sendRequest(Request request) {
         CompletableFuture<ControlResult> future = new CompletableFuture<>();
         cluster.environment.events.scheduleNanos(1, () -> {
-            if (node.failedWorkRequests.test(request)) { future.completeExceptionally(new SimulatedCatalogStore.RequestException("the script fails it")); } else if (!stopped) {
+            if (node.failedWorkRequests.test(request)) {
+                future.completeExceptionally(new SimulatedCatalogStore.RequestException("the script fails it"));
+            } else if (!stopped) {
                 getClient().submit(request, null, response -> {
                     if (response.hasFailure()) {
                         future.completeExceptionally(new SimulatedCatalogStore.RequestException(

@@ -122,7 +122,7 @@ final class Simulation {
                 disaster -> liveness.waitUntilResolved(Disaster.SETTLE_TIMEOUT_MILLIS, disaster::findBrokenPromise));
         if (disasters.stream().anyMatch(Disaster::hasLostState)) {
             transfers.ifPresent(each -> each.auditRecoveries(liveness::awaitExport));
-runAfterRecovery(cluster, workload, faults, liveness);
+            runAfterRecovery(cluster, workload, faults, liveness);
         }
         if (scenario.endsDegraded()) {
             environment.trace(TraceLevel.EVENTS, () -> "PHASE: service under one fault per jurisdiction");

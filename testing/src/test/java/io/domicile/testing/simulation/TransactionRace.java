@@ -1,24 +1,5 @@
 package io.domicile.testing.simulation;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.domicile.core.partition.Customers;
-import io.domicile.protocol.wire.Decide;
-import io.domicile.protocol.wire.Failure;
-import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Inquire;
-import java.util.stream.IntStream;
-import io.domicile.protocol.wire.Intent;
-import java.util.List;
-import io.domicile.protocol.wire.MoveState;
-import io.domicile.protocol.wire.Rehome;
-import io.domicile.protocol.Requests;
-import io.domicile.protocol.wire.Response;
-import java.util.stream.Stream;
-import io.domicile.protocol.wire.TransactionControl;
-import io.domicile.protocol.wire.TransactionPart;
-
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static io.domicile.testing.simulation.TransferScript.DECIDE;
@@ -30,33 +11,70 @@ import static io.domicile.testing.simulation.TransferScript.startPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.Decide;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Inquire;
+import io.domicile.protocol.wire.Intent;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionControl;
+import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.testing.simulation.PlantedBug.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The races of transactions across customers, each with the planted bugs that it reveals. */
 enum TransactionRace {
-    CLIENT_DIES_BEFORE_DECIDE(TransactionRace::killClientBeforeDecide,
+    CLIENT_DIES_BEFORE_DECIDE(
+            TransactionRace::killClientBeforeDecide,
             new Edit("core.transaction.Works", "work.clearFenceBallot();", "")),
-    CLIENT_DIES_AFTER_DECIDE(TransactionRace::killClientAfterDecide,
+    CLIENT_DIES_AFTER_DECIDE(
+            TransactionRace::killClientAfterDecide,
             new Edit("core.request.CommandExecutor", "customer.isLockedForReads() &&", "false &&"),
             new Edit("core.request.CommandExecutor", "customer.isLockedForWrites() && !request.hasPart()", "false")),
-    DECIDE_ARRIVES_AFTER_DEPARTURE_AND_RETURN(TransactionRace::decideAfterReturn,
+    DECIDE_ARRIVES_AFTER_DEPARTURE_AND_RETURN(
+            TransactionRace::decideAfterReturn,
             new Edit("core.transaction.ControlExecutor", ".setFenceBallot(fenceBallot)", "")),
-    DECIDE_ARRIVES_AFTER_REMOVAL_OF_FENCE(TransactionRace::decideAfterRemovalOfFence,
-            new Edit("core.transaction.Works", "getFenceBallot(), header.getCommitTime() - FENCE_HORIZON_MICROS)", "getFenceBallot(), 0)")),
-    DECIDER_IS_ERASED_BEFORE_RESOLVE(transfers -> removeDecider(transfers, ""),
+    DECIDE_ARRIVES_AFTER_REMOVAL_OF_FENCE(
+            TransactionRace::decideAfterRemovalOfFence,
+            new Edit(
+                    "core.transaction.Works",
+                    "getFenceBallot(), header.getCommitTime() - FENCE_HORIZON_MICROS)",
+                    "getFenceBallot(), 0)")),
+    DECIDER_IS_ERASED_BEFORE_RESOLVE(
+            transfers -> removeDecider(transfers, ""),
             new Edit("core.request.CommandExecutor", "!customer.tryDrainTransactions()", "false")),
-    DECIDER_MOVES_BEFORE_RESOLVE(transfers -> removeDecider(transfers, "us"),
+    DECIDER_MOVES_BEFORE_RESOLVE(
+            transfers -> removeDecider(transfers, "us"),
             new Edit("core.move.Transfer", "!customer.tryDrainTransactions()", "false")),
-    TAKEOVER_DISCARDS_DECISION_THAT_INQUIRY_SAW(TransactionRace::discardDecision,
-            new Edit("core.transaction.ControlExecutor", "customer.awaitPending(createCompletion(createResult(decisionTime), responder));", "responder.accept(createResult(decisionTime));")),
-    PAYER_IS_UNAVAILABLE_DURING_CLEANUP(TransactionRace::delayResolve,
-            new Edit("core.transaction.WorkAgent", "error == null", "true")),
-    KEY_IS_REPEATED_AFTER_MOVES(TransactionRace::repeatKeyAfterMoves,
-            new Edit("client.internal.CoordinatedTransaction", "consultKey(failure);", "reportFailure(reply, failure);")),
-    KEY_KEEPS_FAILURE_AND_DETECTS_MISMATCH(TransactionRace::repeatFailedKey,
+    TAKEOVER_DISCARDS_DECISION_THAT_INQUIRY_SAW(
+            TransactionRace::discardDecision,
+            new Edit(
+                    "core.transaction.ControlExecutor",
+                    "customer.awaitPending(createCompletion(createResult(decisionTime), responder));",
+                    "responder.accept(createResult(decisionTime));")),
+    PAYER_IS_UNAVAILABLE_DURING_CLEANUP(
+            TransactionRace::delayResolve, new Edit("core.transaction.WorkAgent", "error == null", "true")),
+    KEY_IS_REPEATED_AFTER_MOVES(
+            TransactionRace::repeatKeyAfterMoves,
+            new Edit(
+                    "client.internal.CoordinatedTransaction",
+                    "consultKey(failure);",
+                    "reportFailure(reply, failure);")),
+    KEY_KEEPS_FAILURE_AND_DETECTS_MISMATCH(
+            TransactionRace::repeatFailedKey,
             new Edit("core.request.Deduplicator", "request.hasPart() ? Slice", "false ? Slice")),
-    PAYMENTS_RUN_IN_OPPOSITE_DIRECTIONS(TransactionRace::payInBothDirections,
+    PAYMENTS_RUN_IN_OPPOSITE_DIRECTIONS(
+            TransactionRace::payInBothDirections,
             new Edit("core.transaction.PartExecutor", "|| part.getPrepare().getTakesOnlyLock()", "|| true")),
     LEADER_GETS_INTENT_AND_DECISION_BY_MERGE(TransactionRace::mergeOpenTransaction);
 
@@ -93,7 +111,9 @@ enum TransactionRace {
         transfers.coordinator.kill();
         Customer payer = transfers.payer;
         List<CompletableFuture<Response>> calls = Stream.of(
-                        createRead(payer), createAdd(payer, 0), payer.createRequest().setRehome(Rehome.newBuilder().setHome(1)))
+                        createRead(payer),
+                        createAdd(payer, 0),
+                        payer.createRequest().setRehome(Rehome.newBuilder().setHome(1)))
                 .map(request -> transfers.startCall(EU, payer, request))
                 .toList();
         transfers.script.runForMillis(BLOCKED_MILLIS);
@@ -130,7 +150,8 @@ enum TransactionRace {
         TransactionPart.Builder part = TransactionPart.newBuilder()
                 .setId(intent.getTransactionId())
                 .setDecide(Decide.newBuilder().setBallot(intent.getPrepareTime()));
-        Response response = transfers.await(transfers.script.startUnrecordedCall(createAdd(transfers.payee, 10).setPart(part).build()));
+        Response response = transfers.await(transfers.script.startUnrecordedCall(
+                createAdd(transfers.payee, 10).setPart(part).build()));
         assertThat(response.getFailure().hasConflict()).isTrue();
         transfers.assertPaid(0);
     }
@@ -157,9 +178,14 @@ enum TransactionRace {
         script.waitUntil(() -> script.getCounter(leader, "transactions_decided") == 1);
         transfers.coordinator.kill();
 
-        Inquire.Builder inquiry = Inquire.newBuilder().setId(intent.getTransactionId()).setPrepareTime(intent.getPrepareTime());
+        Inquire.Builder inquiry =
+                Inquire.newBuilder().setId(intent.getTransactionId()).setPrepareTime(intent.getPrepareTime());
         Response answer = script.await(script.askNode(
-                leader, Requests.createControl(transfers.payee.digest(), "eu", TransactionControl.newBuilder().setInquire(inquiry))));
+                leader,
+                Requests.createControl(
+                        transfers.payee.digest(),
+                        "eu",
+                        TransactionControl.newBuilder().setInquire(inquiry))));
         assertThat(answer.getControlResult().getDecisionTime()).isZero();
         transfers.assertPaid(0);
     }
@@ -167,7 +193,10 @@ enum TransactionRace {
     /** The decider's node cannot reach the payer, whose own node asks only later. */
     private static void delayResolve(TransferScript transfers) {
         FaultScript script = transfers.script;
-        transfers.call(EU, transfers.payer, transfers.payer.createRequest().setRehome(Rehome.newBuilder().setHome(1)));
+        transfers.call(
+                EU,
+                transfers.payer,
+                transfers.payer.createRequest().setRehome(Rehome.newBuilder().setHome(1)));
         script.getNode(EU, 1).skipsWorkRounds = true;
         script.getNode(EU, 0).failedWorkRequests = RESOLVE;
         transfers.await(transfers.payUntil(RESOLVE, ""));
@@ -179,17 +208,23 @@ enum TransactionRace {
 
     private static void repeatKeyAfterMoves(TransferScript transfers) {
         FaultScript script = transfers.script;
-        Outcome<TransactionResult> replay = new Outcome<>(List.of(transfers.pay(10, "pay-1").results().getFirst()), null);
+        Outcome<TransactionResult> replay =
+                new Outcome<>(List.of(transfers.pay(10, "pay-1").results().getFirst()), null);
         assertThat(transfers.pay(10, "pay-1")).isEqualTo(replay);
         script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
         assertThat(transfers.pay(10, "pay-1")).isEqualTo(replay);
         assertFailure(transfers.pay(10, "pay-2"), FailureCode.FAILURE_CODE_WRONG_JURISDICTION, 1);
 
         transfers.call(EU, transfers.payer, createMove(transfers.payer, "us"));
-        script.waitUntil(() -> script.cluster.monitor.getTracker(transfers.payer).getOwner() == US);
+        script.waitUntil(
+                () -> script.cluster.monitor.getTracker(transfers.payer).getOwner() == US);
         SimulatedCoordinator abroad = transfers.startCoordinator(US);
-        assertThat(transfers.await(startPayment(abroad, transfers.payer, transfers.payee, 10, "pay-1"))).isEqualTo(replay);
-        assertThat(transfers.await(startPayment(abroad, transfers.payer, transfers.payee, 10, "pay-2")).results()).hasSize(2);
+        assertThat(transfers.await(startPayment(abroad, transfers.payer, transfers.payee, 10, "pay-1")))
+                .isEqualTo(replay);
+        assertThat(transfers
+                        .await(startPayment(abroad, transfers.payer, transfers.payee, 10, "pay-2"))
+                        .results())
+                .hasSize(2);
         transfers.assertPaid(20);
     }
 
@@ -238,17 +273,22 @@ enum TransactionRace {
         assertThat(transfers.script.getCounter(node, "customers_copied")).isGreaterThanOrEqualTo(3);
 
         transfers.setAgentsPaused(false);
-        assertThat(transfers.pay(10, "pay-1")).matches(replay -> replay.failure() == null && replay.results().size() == 1);
+        assertThat(transfers.pay(10, "pay-1"))
+                .matches(replay -> replay.failure() == null && replay.results().size() == 1);
         transfers.assertPaid(10);
         assertNoWorkRemains(transfers);
     }
 
     private static void assertFailure(Outcome<TransactionResult> outcome, FailureCode code, int partIndex) {
-        assertThat(outcome.failure()).isNotNull().extracting(Failure::getCode, Failure::getPartIndex).containsExactly(code, partIndex);
+        assertThat(outcome.failure())
+                .isNotNull()
+                .extracting(Failure::getCode, Failure::getPartIndex)
+                .containsExactly(code, partIndex);
     }
 
     private static void assertNoWorkRemains(TransferScript transfers) {
         transfers.script.runForMillis(10_000);
-        assertThat(List.of(transfers.payer, transfers.payee)).noneMatch(customer -> transfers.getHeader(customer).hasWork());
+        assertThat(List.of(transfers.payer, transfers.payee))
+                .noneMatch(customer -> transfers.getHeader(customer).hasWork());
     }
 }

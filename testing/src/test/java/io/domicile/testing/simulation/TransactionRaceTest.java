@@ -1,19 +1,18 @@
 package io.domicile.testing.simulation;
 
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongFunction;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.testing.simulation.PlantedBug.Edit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each {@link TransactionRace} ends correctly, and fails with each of its planted bugs. */
 class TransactionRaceTest {
@@ -31,7 +30,8 @@ class TransactionRaceTest {
     }
 
     static Stream<Arguments> listPlantedBugs() {
-        return Stream.of(TransactionRace.values()).flatMap(race -> race.plantedBugs.stream().map(bug -> Arguments.of(race, bug)));
+        return Stream.of(TransactionRace.values())
+                .flatMap(race -> race.plantedBugs.stream().map(bug -> Arguments.of(race, bug)));
     }
 
     @ParameterizedTest
@@ -42,7 +42,10 @@ class TransactionRaceTest {
 
     @ParameterizedTest
     @MethodSource("listPlantedBugs")
-    void findsPlantedBug(TransactionRace race, Edit bug, @TempDir Path workDirectory) throws IOException, ReflectiveOperationException {
-        assertThat(MutatedProduct.createRunner(RaceRunner.class, List.of(bug), workDirectory).apply(race.ordinal())).isNotEmpty();
+    void findsPlantedBug(TransactionRace race, Edit bug, @TempDir Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        assertThat(MutatedProduct.createRunner(RaceRunner.class, List.of(bug), workDirectory)
+                        .apply(race.ordinal()))
+                .isNotEmpty();
     }
 }

@@ -1,21 +1,20 @@
 package io.domicile.testing.simulation;
 
-import java.util.function.Consumer;
-import io.domicile.protocol.wire.Decide;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.domicile.protocol.wire.Rehome;
-import io.domicile.protocol.wire.Request;
-import org.junit.jupiter.api.Test;
-import io.domicile.protocol.wire.TransactionId;
-import io.domicile.protocol.wire.TransactionPart;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionAuditor.PartialTransaction;
+import io.domicile.protocol.wire.Decide;
+import io.domicile.protocol.wire.Rehome;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.protocol.wire.TransactionPart;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code eu-3} survives alone. The payee's home is {@code eu-1} and the payer's {@code eu-2}, and it has missed the end of one log. */
 class TransactionRecoveryTest {
@@ -33,9 +32,18 @@ class TransactionRecoveryTest {
             assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
                     .map(PartialTransaction::missingCustomers)
                     .containsExactly(List.of((lostHome == PAYEE_HOME ? transfers.payee : transfers.payer).digest()));
-            assertThat(transfers.script.cluster.getRecoveryOperator(EU).listQuarantined(QUARANTINE_REASON_PARTIAL_TRANSACTION)).hasSize(2);
+            assertThat(transfers
+                            .script
+                            .cluster
+                            .getRecoveryOperator(EU)
+                            .listQuarantined(QUARANTINE_REASON_PARTIAL_TRANSACTION))
+                    .hasSize(2);
             for (Customer customer : List.of(transfers.payer, transfers.payee)) {
-                assertThat(transfers.call(EU, customer, TransferScript.createRead(customer)).getFailure().getDetail()).contains("partial_transaction");
+                assertThat(transfers
+                                .call(EU, customer, TransferScript.createRead(customer))
+                                .getFailure()
+                                .getDetail())
+                        .contains("partial_transaction");
                 transfers.call(EU, customer, QuarantineSteps.createRelease(customer).toBuilder());
             }
             assertThat(transfers.readBalance(transfers.payer)).isEqualTo(lostHome == PAYER_HOME ? 95 : 85);
@@ -46,23 +54,36 @@ class TransactionRecoveryTest {
     @Test
     void completesIntentWhoseDecisionIsForgotten() {
         runWithTwoHomes(transfers -> {
-            long version = transfers.await(transfers.payUntil(TransferScript.RESOLVE, "pay-1")).results().getFirst().getVersion();
+            long version = transfers
+                    .await(transfers.payUntil(TransferScript.RESOLVE, "pay-1"))
+                    .results()
+                    .getFirst()
+                    .getVersion();
             transfers.script.runForMillis(100);
             cutSurvivorFrom(transfers.script, PAYER_HOME);
             transfers.releaseSteps();
-            transfers.script.waitUntil(() -> !transfers.getHeader(transfers.payee).hasWork());
+            transfers.script.waitUntil(
+                    () -> !transfers.getHeader(transfers.payee).hasWork());
             transfers.setAgentsPaused(true);
             recoverFromSurvivor(transfers.script);
 
-            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU)).isEmpty();
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .isEmpty();
             transfers.setAgentsPaused(false);
             transfers.assertPaid(15);
-            assertThat(transfers.script.sumCounters(EU, "transaction_inquiries")).isPositive();
-            assertThat(transfers.call(EU, transfers.payer, TransferScript.createRead(transfers.payer)).getTransaction().getResults(0).getVersion()).isEqualTo(version);
+            assertThat(transfers.script.sumCounters(EU, "transaction_inquiries"))
+                    .isPositive();
+            assertThat(transfers
+                            .call(EU, transfers.payer, TransferScript.createRead(transfers.payer))
+                            .getTransaction()
+                            .getResults(0)
+                            .getVersion())
+                    .isEqualTo(version);
             assertThat(transfers.pay(10, "pay-1").results()).hasSize(1);
             assertThat(transfers.pay(10, "pay-2").results()).hasSize(2);
             transfers.assertPaid(25);
-            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU)).isEmpty();
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .isEmpty();
         });
     }
 
@@ -71,23 +92,42 @@ class TransactionRecoveryTest {
         runWithTwoHomes(transfers -> {
             cutSurvivorFrom(transfers.script, PAYER_HOME);
             transfers.payUntil(TransferScript.DECIDE, "");
-            TransactionId id = transfers.getHeader(transfers.payer).getWork().getIntent().getTransactionId();
+            TransactionId id =
+                    transfers.getHeader(transfers.payer).getWork().getIntent().getTransactionId();
             transfers.coordinator.kill();
             recoverFromSurvivor(transfers.script);
 
             // The ballot is above every fence, so only the incarnation can refuse it.
-            long ballot = transfers.script.cluster.monitor.getTracker(transfers.payee).getLatestHeader(EU).getCommitTime();
+            long ballot = transfers
+                    .script
+                    .cluster
+                    .monitor
+                    .getTracker(transfers.payee)
+                    .getLatestHeader(EU)
+                    .getCommitTime();
             Request decide = TransferScript.createAdd(transfers.payee, 10)
-                    .setPart(TransactionPart.newBuilder().setId(id).setDecide(Decide.newBuilder().setBallot(ballot)))
+                    .setPart(TransactionPart.newBuilder()
+                            .setId(id)
+                            .setDecide(Decide.newBuilder().setBallot(ballot)))
                     .build();
-            assertThat(transfers.await(transfers.script.startUnrecordedCall(decide)).getFailure().getDetail()).contains("recovery");
+            assertThat(transfers
+                            .await(transfers.script.startUnrecordedCall(decide))
+                            .getFailure()
+                            .getDetail())
+                    .contains("recovery");
             transfers.assertPaid(5);
         });
     }
 
     private static void runWithTwoHomes(Consumer<TransferScript> steps) {
         TransferScript.run(transfers -> {
-            transfers.call(EU, transfers.payer, transfers.payer.createRequest().setRehome(Rehome.newBuilder().setHome(PAYER_HOME)));
+            transfers.call(
+                    EU,
+                    transfers.payer,
+                    transfers
+                            .payer
+                            .createRequest()
+                            .setRehome(Rehome.newBuilder().setHome(PAYER_HOME)));
             transfers.pay(5, "");
             transfers.script.runForMillis(300);
             steps.accept(transfers);
@@ -95,7 +135,8 @@ class TransactionRecoveryTest {
     }
 
     private static void cutSurvivorFrom(FaultScript script, int region) {
-        script.cutLinks((from, to) -> from == script.getNode(EU, region).machine && to == script.getNode(EU, 2).machine);
+        script.cutLinks(
+                (from, to) -> from == script.getNode(EU, region).machine && to == script.getNode(EU, 2).machine);
     }
 
     private static void recoverFromSurvivor(FaultScript script) {

@@ -1,32 +1,32 @@
 package io.domicile.testing.simulation;
 
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.domicile.protocol.wire.CreateCustomer;
-import io.domicile.protocol.wire.CustomerHeader;
-import java.util.List;
-import io.domicile.protocol.wire.OperationType;
-import io.domicile.protocol.wire.PlacementResult;
-import java.util.function.Predicate;
-import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.Response;
-import io.domicile.core.host.ShardSettings;
-import io.domicile.protocol.wire.StartMove;
-import io.domicile.protocol.wire.Transaction;
-
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.CreateCustomer;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A {@link FaultScript} with a payer and a payee in different partitions, and a coordinator whose steps a test can hold. */
 final class TransferScript {
     static final Predicate<Request> DECIDE = request -> request.getPart().hasDecide();
-    static final Predicate<Request> RESOLVE = request -> request.getTransactionControl().hasResolve();
+    static final Predicate<Request> RESOLVE =
+            request -> request.getTransactionControl().hasResolve();
     static final long INITIAL_BALANCE = 100;
 
     final FaultScript script;
@@ -94,11 +94,16 @@ final class TransferScript {
         return await(startPayment(coordinator, payer, payee, amount, key));
     }
 
-    static CompletableFuture<Outcome<TransactionResult>> startPayment(SimulatedCoordinator sender, Customer from, Customer to, long amount, String key) {
+    static CompletableFuture<Outcome<TransactionResult>> startPayment(
+            SimulatedCoordinator sender, Customer from, Customer to, long amount, String key) {
         CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
         sender.transactAcross(
                 List.of(from, to),
-                List.of(createAdd(from, -amount).setIdempotencyKey(ByteString.copyFromUtf8(key)).build(), createAdd(to, amount).build()),
+                List.of(
+                        createAdd(from, -amount)
+                                .setIdempotencyKey(ByteString.copyFromUtf8(key))
+                                .build(),
+                        createAdd(to, amount).build()),
                 outcome::complete);
         return outcome;
     }
@@ -110,7 +115,11 @@ final class TransferScript {
 
     CompletableFuture<Response> startCall(int jurisdiction, Customer customer, Request.Builder request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        script.recorder.makeCall(script.cluster.listClients(jurisdiction).getLast(), customer, request.build(), call -> response.complete(call.response()));
+        script.recorder.makeCall(
+                script.cluster.listClients(jurisdiction).getLast(),
+                customer,
+                request.build(),
+                call -> response.complete(call.response()));
         return response;
     }
 
@@ -128,7 +137,8 @@ final class TransferScript {
     }
 
     long readBalance(Customer customer) {
-        Response response = call(script.cluster.monitor.getTracker(customer).getOwner(), customer, createRead(customer));
+        Response response =
+                call(script.cluster.monitor.getTracker(customer).getOwner(), customer, createRead(customer));
         assertThat(response.getFailure().getDetail()).isEmpty();
         ByteString value = response.getTransaction().getResults(0).getValue();
         return value.isEmpty() ? 0 : Long.parseLong(value.toStringUtf8());
@@ -143,7 +153,10 @@ final class TransferScript {
     }
 
     static Request.Builder createAdd(Customer customer, long amount) {
-        Operation.Builder add = createAccess(customer).setType(OperationType.OPERATION_TYPE_ADD).setAmount(amount).setMin(0);
+        Operation.Builder add = createAccess(customer)
+                .setType(OperationType.OPERATION_TYPE_ADD)
+                .setAmount(amount)
+                .setMin(0);
         return customer.createRequest().setTransaction(Transaction.newBuilder().addOperations(add));
     }
 
@@ -153,6 +166,7 @@ final class TransferScript {
     }
 
     private static Operation.Builder createAccess(Customer customer) {
-        return Operation.newBuilder().setKey(ByteString.copyFromUtf8("balance" + Markers.createContentsMarker(customer.index())));
+        return Operation.newBuilder()
+                .setKey(ByteString.copyFromUtf8("balance" + Markers.createContentsMarker(customer.index())));
     }
 }

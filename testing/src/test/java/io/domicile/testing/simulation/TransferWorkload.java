@@ -1,19 +1,16 @@
 package io.domicile.testing.simulation;
 
-import java.util.stream.Collectors;
-import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.core.partition.Customers;
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.Requests;
-import java.util.Set;
-
 import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -25,8 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,7 +48,7 @@ final class TransferWorkload {
     private final double stallProbability;
     private final double deathProbability;
     private final List<Transfer> allTransfers = new ArrayList<>();
-private final List<Transfer> keyedTransfers = new ArrayList<>();
+    private final List<Transfer> keyedTransfers = new ArrayList<>();
     private final Map<Machine, SimulatedCoordinator> coordinators = new HashMap<>();
     private int keyCount;
     private boolean stopped;
@@ -90,28 +89,46 @@ private final List<Transfer> keyedTransfers = new ArrayList<>();
     }
 
     /** Audits each recovered jurisdiction. The result must have each partial transfer among customers who have never left. */
-void auditRecoveries(Function<Customer, List<StoredRecord>> recordReader) {
-Set<Digest> reported = IntStream.range(0, Scenario.JURISDICTIONS.size()).filter(cluster.monitor::allowsSequenceGaps)
-.mapToObj(jurisdiction -> SimulatedAudit.auditJurisdiction(cluster, jurisdiction)).flatMap(List::stream)
-.flatMap(each -> each.customers().stream()).collect(Collectors.toSet());
-// Links expire when hours pass.
-List<Customer> residents = cluster.monitor.customers.stream().filter(customer -> cluster.network.timeSkipCount == 0 && hasNeverLeft(customer)).toList();
-Set<ByteString> keys = residents.stream().flatMap(customer -> recordReader.apply(customer).stream()).map(StoredRecord::getKey).collect(Collectors.toSet());
-for (Transfer transfer : allTransfers) {
-long stateCount = transfer.parts().stream().filter(Requests::isWrite).map(part -> keys.contains(part.getTransaction().getOperations(1).getKey())).distinct().count();
-if (stateCount > 1 && residents.containsAll(transfer.customers())) {
-cluster.environment.addCount("partial_transactions_verified", 1);
-Environment.require(
-IntStream.range(0, transfer.parts().size()).allMatch(index -> reported.contains(transfer.customers().get(index).digest())),
-Invariant.RECOVERY, () -> "the audit misses a customer of a partial transfer between " + transfer.customers());
-} } }
+    void auditRecoveries(Function<Customer, List<StoredRecord>> recordReader) {
+        Set<Digest> reported = IntStream.range(0, Scenario.JURISDICTIONS.size())
+                .filter(cluster.monitor::allowsSequenceGaps)
+                .mapToObj(jurisdiction -> SimulatedAudit.auditJurisdiction(cluster, jurisdiction))
+                .flatMap(List::stream)
+                .flatMap(each -> each.customers().stream())
+                .collect(Collectors.toSet());
+        // Links expire when hours pass.
+        List<Customer> residents = cluster.monitor.customers.stream()
+                .filter(customer -> cluster.network.timeSkipCount == 0 && hasNeverLeft(customer))
+                .toList();
+        Set<ByteString> keys = residents.stream()
+                .flatMap(customer -> recordReader.apply(customer).stream())
+                .map(StoredRecord::getKey)
+                .collect(Collectors.toSet());
+        for (Transfer transfer : allTransfers) {
+            long stateCount = transfer.parts().stream()
+                    .filter(Requests::isWrite)
+                    .map(part ->
+                            keys.contains(part.getTransaction().getOperations(1).getKey()))
+                    .distinct()
+                    .count();
+            if (stateCount > 1 && residents.containsAll(transfer.customers())) {
+                cluster.environment.addCount("partial_transactions_verified", 1);
+                Environment.require(
+                        IntStream.range(0, transfer.parts().size())
+                                .allMatch(index -> reported.contains(
+                                        transfer.customers().get(index).digest())),
+                        Invariant.RECOVERY,
+                        () -> "the audit misses a customer of a partial transfer between " + transfer.customers());
+            }
+        }
+    }
 
-private boolean hasNeverLeft(Customer customer) {
-CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(customer.issuer());
-return header != null && Customers.isResident(header) && header.getGeneration() == 0;
-}
+    private boolean hasNeverLeft(Customer customer) {
+        CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(customer.issuer());
+        return header != null && Customers.isResident(header) && header.getGeneration() == 0;
+    }
 
-private void runWorker() {
+    private void runWorker() {
         events.scheduleMillis(random.nextInt(maxThinkMillis), () -> {
             if (stopped) {
                 return;
@@ -167,7 +184,7 @@ private void runWorker() {
         List<Request> parts = drawParts(customers, onlyReads);
         Transfer transfer = new Transfer(customers, parts, nowMillis);
         allTransfers.add(transfer);
-if (drawChance(random, onlyReads ? 0.1 : 0.6)) {
+        if (drawChance(random, onlyReads ? 0.1 : 0.6)) {
             String key = Markers.createContentsMarker(customers.getFirst().index()) + "transfer " + keyCount++;
             parts.set(
                     0,
