@@ -32,6 +32,7 @@ final class BulkMover {
     private static final int MAX_RUNNING_MOVES = 4_000;
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_STARTING_MOVES = 256;
     private static final int MAX_START_ATTEMPTS = 3;
 
     private final Console console;
@@ -42,6 +43,7 @@ final class BulkMover {
     private final Duration timeout;
     private final ProgressThrottle throttle;
     private final Semaphore permits = new Semaphore(MAX_RUNNING_MOVES);
+    private final Semaphore startPermits = new Semaphore(MAX_STARTING_MOVES);
     private final AtomicInteger movedCount = new AtomicInteger();
     private final AtomicInteger skippedCount = new AtomicInteger();
     private final AtomicInteger failedCount = new AtomicInteger();
@@ -75,11 +77,12 @@ final class BulkMover {
                 "--receipts " + receiptDirectory + " is not writable");
         for (String customerId : customerIds) {
             if (!isStopping) {
-                acquirePermits(1, customerIds.size());
+                acquirePermits(permits, 1, customerIds.size());
+                acquirePermits(startPermits, 1, customerIds.size());
                 Thread.startVirtualThread(() -> runMove(customerId));
             }
         }
-        acquirePermits(MAX_RUNNING_MOVES, customerIds.size());
+        acquirePermits(permits, MAX_RUNNING_MOVES, customerIds.size());
         Result result = getResult(customerIds.size());
         console.printResult(result, result::formatText);
         if (result.failedCount() > 0) {
@@ -90,10 +93,10 @@ final class BulkMover {
         }
     }
 
-    private void acquirePermits(int permitCount, int customerCount) throws InterruptedException {
+    private void acquirePermits(Semaphore semaphore, int permitCount, int customerCount) throws InterruptedException {
         do {
             throttle.reportProgress(() -> getResult(customerCount).formatText());
-        } while (!permits.tryAcquire(permitCount, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+        } while (!semaphore.tryAcquire(permitCount, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     private Result getResult(int customerCount) {
@@ -101,6 +104,7 @@ final class BulkMover {
     }
 
     private void runMove(String customerId) {
+        boolean isStarting = true;
         try {
             // The suffix distinguishes ids that differ only in characters that a file name cannot have.
             Path receiptFile = receiptDirectory.resolve(customerId.replaceAll("[^A-Za-z0-9-]", "_") + "."
@@ -109,7 +113,10 @@ final class BulkMover {
                 requireArrival(customerId);
                 skippedCount.incrementAndGet();
             } else {
-                CommandFiles.writeJson(receiptFile, waitForReceipt(startMove(customerId)));
+                StartedMove started = startMove(customerId);
+                isStarting = false;
+                startPermits.release();
+                CommandFiles.writeJson(receiptFile, waitForReceipt(started));
                 movedCount.incrementAndGet();
             }
         } catch (RuntimeException e) {
@@ -121,16 +128,21 @@ final class BulkMover {
             console.printProgress(
                     Console.escapeControlCharacters(customerId + ": " + problem.code() + ": " + problem.detail()));
         } finally {
+            startPermits.release(isStarting ? 1 : 0);
             permits.release();
         }
     }
 
+    /** A source refuses moves as overloaded while its queue is full, which sets the pace. */
     private StartedMove startMove(String customerId) {
-        for (int attempt = 1; ; attempt++) {
+        long startNanos = System.nanoTime();
+        for (int failureCount = 0; ; ) {
             try {
                 return StartedMove.startAtSource(router, customerId, home, PlacementOptions.DEFAULT);
             } catch (DomicileException e) {
-                if (!e.isRetryable() || attempt == MAX_START_ATTEMPTS) {
+                boolean isPaced =
+                        e.getCode() == ErrorCode.OVERLOADED && System.nanoTime() - startNanos < timeout.toNanos();
+                if (!isPaced && (!e.isRetryable() || ++failureCount == MAX_START_ATTEMPTS)) {
                     throw e;
                 }
             }

@@ -54,7 +54,7 @@ class RestoredDeploymentIT {
                 .contains("nothing was changed", "--highest-recovery N", "--accept-lost-erasures");
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Future<JsonNode>> runs = List.of(
-                    executor.submit(() -> recoverWithAttestation("eu-1", "--receipts=" + receipt)),
+                    executor.submit(() -> recoverWithQuarantine("eu-1", "--receipts=" + receipt)),
                     executor.submit(() -> recoverWithAttestation("us-1", "--receipts=" + receipt)),
                     executor.submit(() -> recoverWithAttestation("br-1", "--accept-lost-erasures")));
             for (Future<JsonNode> run : runs) {
@@ -62,6 +62,10 @@ class RestoredDeploymentIT {
             }
         }
 
+        // The erasure followed a lost recovery, after which its id could have belonged to another customer.
+        assertThat(europe.sendRequest("GET", "eu:erased/records/key").body()).contains("ambiguous_erasure");
+        europe.sendRequest("POST", "eu:erased/release").requireStatus(412);
+        CLUSTER.runForJson("customer", "erase", "eu:erased");
         assertThat(europe.sendRequest("GET", "eu:erased/records/key").getField("code"))
                 .isEqualTo("customer_not_found");
         assertThat(CLUSTER.readAuditLog("eu-2")).contains("\"highest_recovery\":3,\"accepts_lost_erasures\":false");
@@ -101,6 +105,19 @@ class RestoredDeploymentIT {
         assertThat(CLUSTER.readStatus().required("nodes"))
                 .filteredOn(node -> !node.required("region").asText().equals("eu-3"))
                 .allMatch(node -> node.required("state").asText().equals("running"));
+    }
+
+    private static JsonNode recoverWithQuarantine(String region, String erasureOption) throws IOException {
+        CommandResult result = CLUSTER.runCommand(
+                "region",
+                "recover",
+                region,
+                "--accept-data-loss",
+                "--highest-recovery=3",
+                erasureOption,
+                "--output=json");
+        assertThat(result.stderr()).contains("serves, and has 1 quarantined customers");
+        return ClusterExtension.MAPPER.readTree(result.stdout());
     }
 
     private static JsonNode recoverWithAttestation(String region, String erasureOption) throws IOException {
