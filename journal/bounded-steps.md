@@ -46,13 +46,22 @@ The first limit was 2,500 elements with 10,000 customers. Inner loops of legal b
 | A backlog's hash buckets were doubled or relinked in one piece | Reading | At most 32,768 buckets, and 1,024 relinked entries |
 | One tick advanced the reconciliations of all groups | Reading | One group per step |
 
+## Back to 2,500
+
+| Step | Elements | Change |
+|---|---|---|
+| The search for gaps visited every held customer | 5,089 | 256 per call, from a cursor |
+| `BlockPool` listed all blocks of a new page, and freed the page with its only block | 12,353 | It allocates the unused blocks of the last page by a counter. |
+| A leader applied all of its own entries that one acknowledgement committed | 3,072 | At most the length from which entries are a backlog. This was probably the unidentified step of a recovery. |
+| One tick signed 64 statements, and expired any number | 2,744 | 48 and 96 |
+| Peer frames kept their real size in the test | 6,432 | They follow the chunk size, from 16 to 63 KiB. The default is unchanged. |
+
+The limit is 2,500 again, with 7,500 customers. A header counts as eight elements, so a step may read about 300.
+
+Dials to a silent node accumulated, one per second and link for 10 s. A link now keeps three, and cancels the others when one succeeds.
+A healing border has not been measured with this change.
+
 ## What remains
-
-The test still finds three steps, and is expected to fail for those alone:
-
-- `HeldChanges.forEachGap` visits every held customer (5,089).
-- One step of a recovery applies many entries (15,568 header fields). Its caller is not identified.
-- In a replay, `BlockPool` allocates and frees pages repeatedly (12,353 blocks), probably one per resized entry.
 
 With 4 M customers and the new index, but only the timer of these changes, `scale-add-drain` had no election and a longest step of
 20 to 50 ms of CPU time, in one run. The other changes have not been measured on real processes.
