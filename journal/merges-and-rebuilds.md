@@ -37,6 +37,10 @@ its part of the store's steps, 17% reads frames and 11% tracks the merge. The fi
 170,000 `bank` customers, a store of 2.0 GB, took 10.7 s in the same setup. The last two partitions took 2.3 s, about 290 MB/s. The loop was 41% busy
 and the store's thread 19%, so the limit there was not found.
 
+`scale-second-failure-merge` ran once on four cores, the generator included, with **1 M customers and an absence of 46 s.** A local patch limited backlogs
+on disk to 32 MiB, since by their default limit the workload would cause no merge. Writes were out for 4.4 s, without a violation. Six merges needed seven
+starts: one changed its source. It has no run with 4 M customers.
+
 ## Wrong guesses
 
 - That the receiver's loop was half idle. The profiler's timer had a resolution of 4 ms, not the 2 ms that we had asked for.
