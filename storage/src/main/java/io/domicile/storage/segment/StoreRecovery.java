@@ -257,6 +257,7 @@ final class StoreRecovery {
         if (hasAllSegments(descriptor.extents(), segment)) {
             customer.extents = descriptor.extents();
             customer.setShadowedBytes(descriptor.shadowedBytes());
+            log.addShadowedBytes(customer.getShadowedBytes());
             customer.setDeltaFloorSequence(descriptor.deltaFloorSequence());
             for (long extent : customer.extents) {
                 log.getSegment(extent).countExtent(extent, 1);

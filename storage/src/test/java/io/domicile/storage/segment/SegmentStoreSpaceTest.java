@@ -114,6 +114,24 @@ class SegmentStoreSpaceTest {
         assertThatThrownBy(() -> readRecords(store, CUSTOMER)).isInstanceOf(DamagedCustomerException.class);
     }
 
+    /** The corrupt document reveals the first merge of the oldest run, which has 12 records. */
+    @ParameterizedTest
+    @CsvSource({"true, 5, 8", "false, 20, 26"})
+    void overwritesRewriteOldestRunSoonerThanInsertions(boolean overwrites, int minCount, int maxCount) {
+        applyMutations(CUSTOMER, createRecords(0, 12));
+        checkpointAndFinishWork();
+        disk.corruptBit("store/segment-0", 1000);
+
+        int checkpointCount = 0;
+        for (; checkpointCount < 100 && !store.isCustomerDamaged(CUSTOMER); checkpointCount++) {
+            int keyIndex = checkpointCount + (overwrites ? 1 : 12);
+            applyMutations(CUSTOMER, createRecords(keyIndex, keyIndex + 1));
+            checkpointAndFinishWork();
+        }
+
+        assertThat(checkpointCount).isBetween(minCount, maxCount);
+    }
+
     @Test
     void unsortedImportIsWrittenOutAndMergedWhileWritesContinue() {
         List<StoredRecord> expected = new ArrayList<>(createRecords(0, 1000));

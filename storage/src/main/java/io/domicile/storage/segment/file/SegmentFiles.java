@@ -29,7 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentFiles implements AutoCloseable {
     private static final String PREFIX = "segment-";
     private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "(0|[1-9][0-9]{0,4})");
-    private static final int MAX_STALE_SPARE_COUNT = 2;
+
+    // The cleaner releases files in bursts. Each one that is not kept must be zeroed, and its deletion stalls some
+    // devices.
+    private static final int MIN_STALE_SPARE_LIMIT = 2;
+    private static final int MAX_STALE_SPARE_LIMIT = 12;
+    private static final int FILES_PER_STALE_SPARE = 24;
+
     private static final int TRANSFER_BYTES = 256 << 10;
     private static final int LOAD_BUFFER_BYTES = 64 << 10;
 
@@ -203,7 +209,11 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     private int getMaxSpareCount() {
-        return Math.max(MAX_STALE_SPARE_COUNT, requiredSpareCount + 1);
+        return Math.max(getStaleSpareLimit(), requiredSpareCount + 1);
+    }
+
+    private int getStaleSpareLimit() {
+        return Math.clamp(handles.size() / FILES_PER_STALE_SPARE, MIN_STALE_SPARE_LIMIT, MAX_STALE_SPARE_LIMIT);
     }
 
     /** Returns the number of segment files, without zeroed spares. Any thread may call it. */
@@ -217,7 +227,7 @@ public final class SegmentFiles implements AutoCloseable {
 
     /** Returns whether {@link #recycleFile} has a use for another file. */
     public boolean needsStaleSpare() {
-        return staleSpareSlots.cardinality() < MAX_STALE_SPARE_COUNT;
+        return staleSpareSlots.cardinality() < getStaleSpareLimit();
     }
 
     /** Keeps a file that the manifest no longer lists as a spare, without zeroing it. */
@@ -227,6 +237,16 @@ public final class SegmentFiles implements AutoCloseable {
         if (getSpareCount() > getMaxSpareCount()) {
             deleteFile(spareSlots.nextSetBit(0));
         }
+    }
+
+    /** Takes a stale spare above the limit, as in a store that has shrunk. The caller zeroes and releases its file. */
+    public @Nullable Segment takeSurplusSpare() {
+        int slot = staleSpareSlots.nextSetBit(0);
+        if (slot < 0 || getSpareCount() <= getMaxSpareCount()) {
+            return null;
+        }
+        staleSpareSlots.clear(slot);
+        return getSegment(slot);
     }
 
     /** Adds the stale extents of the customers in {@code digestLows} to {@code target}. */
@@ -263,9 +283,12 @@ public final class SegmentFiles implements AutoCloseable {
     }
 
     void writeBytes(int slot, long offset, ByteBuffer source) {
-        int lengthBytes = source.remaining();
-        getFile(slot).write(offset, source);
-        recordWrite(slot, lengthBytes);
+        // One writeback of a large value would occupy the device for as long as several commits.
+        for (int index = 0; index < source.remaining(); index += TRANSFER_BYTES) {
+            int byteCount = Math.min(TRANSFER_BYTES, source.remaining() - index);
+            getFile(slot).write(offset + index, source.slice(source.position() + index, byteCount));
+            recordWrite(slot, byteCount);
+        }
     }
 
     public void writeZeros(int slot, long offset, long lengthBytes) {
@@ -319,7 +342,7 @@ public final class SegmentFiles implements AutoCloseable {
         } finally {
             releaseLock.writeLock().unlock();
         }
-        if (!isShort && getSpareCount() < getMaxSpareCount()) {
+        if (!isShort && getSpareCount() < Math.max(MIN_STALE_SPARE_LIMIT, requiredSpareCount + 1)) {
             spareSlots.set(slot);
         } else {
             deleteFile(slot);

@@ -56,6 +56,7 @@ public final class SegmentLog {
     private volatile long commitNumber;
     private volatile long minNextCommitNumber;
     private volatile long purgedSegmentId;
+    private long shadowedBytes;
     private boolean changed;
 
     public SegmentLog(SegmentFiles files, ManifestFiles manifestFiles, Manifest manifest, int segmentBytes) {
@@ -113,6 +114,15 @@ public final class SegmentLog {
     /** Returns the result of the last {@link #measureLiveBytes}, which each commit calls. Any thread may call it. */
     public long getLiveBytes() {
         return liveBytes;
+    }
+
+    /** Returns the sum of {@link Descriptor#shadowedBytes} over the live descriptors. No step may be in progress. */
+    public long getShadowedBytes() {
+        return shadowedBytes;
+    }
+
+    public void addShadowedBytes(long deltaBytes) {
+        shadowedBytes += deltaBytes;
     }
 
     /** Returns the number of the last durable commit. Any thread may call it. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation that of the header, or 0
  * @param encodedHeader a {@link CustomerHeader}; null for a customer that was removed
+ * @param shadowedBytes an estimate of what a merge of all extents would drop
  * @param deltaFloorSequence the extents show, by their versions, every key that has changed after this sequence number
  * @param everRemoved the customer was removed once, so its generations have restarted
  * @param damaged the extents do not hold the records that belong to the header

@@ -20,6 +20,14 @@ public final class Runs {
         return index;
     }
 
+    public static int countRuns(long[] extents) {
+        int runCount = 0;
+        for (long extent : extents) {
+            runCount += Address.startsRun(extent) ? 1 : 0;
+        }
+        return runCount;
+    }
+
     public static long sumBytes(long[] extents, int fromIndex, int toIndex) {
         long totalBytes = 0;
         for (int index = fromIndex; index < toIndex; index++) {

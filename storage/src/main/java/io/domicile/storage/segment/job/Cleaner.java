@@ -142,6 +142,11 @@ public final class Cleaner implements Job {
             current = new Victim(damagedSegment, List.of(), true);
             current.unsearchedDigests = new DigestCursor(index, List.of(DigestRange.ALL));
         }
+        Segment surplusSpare = current == null ? storage.files().takeSurplusSpare() : null;
+        if (surplusSpare != null) {
+            current = new Victim(surplusSpare, List.of(), false);
+            current.removed = true;
+        }
         if (current != null) {
             return planVictimStep(current, stepBytes);
         }

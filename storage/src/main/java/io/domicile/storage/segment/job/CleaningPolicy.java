@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * only be dropped from the oldest segment, so that limit starts a <em>sweep</em> of all segments in the order of their age.
  */
 public final class CleaningPolicy {
-    private static final double MAX_DEAD_BYTES_RATIO = 0.33;
+    /** Dead, unused and {@linkplain ShadowedBytes shadowed} bytes share this limit, per other byte. */
+    private static final double MAX_GARBAGE_RATIO = 0.75;
+
+    // The range of the resulting limit on dead bytes per live byte.
+    private static final double MIN_DEAD_BYTES_RATIO = 0.15;
+    private static final double MAX_DEAD_BYTES_RATIO = 0.55;
 
     /** The further dead bytes, per live byte, at which the cleaner no longer pauses. */
     private static final double DEBT_LIMIT_RATIO = 0.3;
@@ -71,15 +76,24 @@ public final class CleaningPolicy {
             return null;
         }
         double debtLimitBytes = allowedDeadBytes;
+        double liveBytes = 0;
+        double unusedBytes = 0;
         double excessBytes = -allowedDeadBytes;
         long excessEntryCount = -allowedDeadBytes / TYPICAL_ITEM_BYTES;
         for (Segment segment : log.getSegments()) {
             boolean eligible = isEligible(segment);
             debtLimitBytes += DEBT_LIMIT_RATIO * segment.liveBytes;
-            excessBytes += (eligible ? segment.getDeadBytes() : 0) - MAX_DEAD_BYTES_RATIO * segment.liveBytes;
+            excessBytes += (eligible ? segment.getDeadBytes() : 0);
+            liveBytes += segment.liveBytes;
+            unusedBytes += eligible ? segment.sizeBytes - segment.liveBytes - segment.getDeadBytes() : 0;
             excessEntryCount += (eligible ? segment.getDeadEntryCount() : 0)
                     - (long) MAX_DEAD_ENTRIES_RATIO * segment.liveEntryCount;
         }
+        double shadowedBytes = (double) log.getShadowedBytes();
+        excessBytes -= Math.clamp(
+                MAX_GARBAGE_RATIO * (liveBytes - shadowedBytes) - shadowedBytes - unusedBytes,
+                MIN_DEAD_BYTES_RATIO * liveBytes,
+                MAX_DEAD_BYTES_RATIO * liveBytes);
         debt = Math.max(excessBytes, (double) excessEntryCount * TYPICAL_ITEM_BYTES) / debtLimitBytes;
         satisfied = excessBytes <= 0 && excessEntryCount <= 0;
         if (excessBytes > 0) {

@@ -5,10 +5,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.segment.file.CorruptDataException;
-import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
-import io.domicile.storage.segment.format.EncodedRecord;
-import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.ChangeBuffer;
@@ -32,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the pending changes of customers into one new run and descriptor each, merging small older runs into it. */
 public final class Flusher {
-    /** Below this many blocks, the size ratio alone bounds what overwrites leave in a customer's oldest run. */
-    private static final int LARGE_RUN_BLOCKS = 32;
-
     /** By default, this many steps exceed the largest value. */
     private static final int MAX_ABSORBED_STEPS = 8;
 
@@ -158,13 +152,14 @@ public final class Flusher {
     }
 
     private int estimateFirstMergedExtent(Changes changes) {
-        return MergePolicy.selectFirstExtent(
-                storage.settings(),
-                changes.customer.extents,
-                0,
-                0,
-                changes.estimateEncodedBytes(),
-                computeMaxInputBytes(changes.estimateEncodedBytes()));
+        return storage.getMergePolicy()
+                .selectFirstExtent(
+                        storage.settings(),
+                        changes.customer.extents,
+                        changes.customer.getShadowedBytes(),
+                        0,
+                        changes.estimateEncodedBytes(),
+                        computeMaxInputBytes(changes.estimateEncodedBytes()));
     }
 
     /** A large change may absorb as much as its own size, which saves writing an overwritten value twice. */
@@ -245,7 +240,7 @@ public final class Flusher {
     private static boolean defersMerge(@Nullable HeaderView header, long[] extents) {
         return header != null
                 && header.getPlacement().getResidence() == Residence.RESIDENCE_STAGING
-                && Arrays.stream(extents).filter(Address::startsRun).count() < MAX_STAGED_RUNS;
+                && Runs.countRuns(extents) < MAX_STAGED_RUNS;
     }
 
     /** Writes the memtable, merged with the newest of {@code extents} unless some of them are damaged. */
@@ -262,8 +257,10 @@ public final class Flusher {
             int firstIndex = extents.length;
             // The extents of an image are not readable before the end of the step.
             if (!changes.damaged && changes.image == null && extents.length > 0) {
-                shadowedBytes += measureShadowedBytes(memtable, extents, reader);
-                firstIndex = MergePolicy.selectFirstExtent(
+                MergePolicy policy = storage.getMergePolicy();
+                shadowedBytes +=
+                        ShadowedBytes.estimateIncrease(storage, policy, memtable, extents, header.getWatermarkMillis());
+                firstIndex = policy.selectFirstExtent(
                         storage.settings(),
                         extents,
                         shadowedBytes,
@@ -285,36 +282,17 @@ public final class Flusher {
                     false,
                     header.hasUnfinishedMoves());
             writer = storage.startRun(target);
-            return new NewRun(firstIndex, writer.writeRecords(cursor), shadowedBytes, writer.hasDroppedDeletion());
+            long[] output = writer.writeRecords(cursor);
+            long inputBytes = memtable.getEncodedBytes() + Runs.sumBytes(extents, firstIndex, extents.length);
+            return new NewRun(
+                    firstIndex,
+                    output,
+                    ShadowedBytes.estimateAfterMerge(shadowedBytes, inputBytes, output),
+                    writer.hasDroppedDeletion());
         } catch (CorruptDataException _) {
             storage.retireExtents(changes.customer, writer == null ? Runs.EMPTY : writer.abandonRun());
             changes.damaged = true;
             return writeRun(changes, memtable, header, extents, oldShadowedBytes, reader);
         }
-    }
-
-    /**
-     * Returns the size of the records in the oldest run that the memtable is the first to shadow. Run sizes alone would
-     * never reveal that a small deletion or overwrite has made a large record garbage.
-     */
-    private long measureShadowedBytes(Memtable memtable, long[] extents, ExtentReader reader) {
-        int oldestRunEnd = Math.min(1, extents.length);
-        while (oldestRunEnd < extents.length && !Address.startsRun(extents[oldestRunEnd])) {
-            oldestRunEnd++;
-        }
-        boolean large = Runs.sumBytes(extents, 0, oldestRunEnd)
-                > (long) LARGE_RUN_BLOCKS * storage.settings().blockBytes();
-        long shadowedBytes = 0;
-        RecordCursor cursor = memtable.openCursor(MergingCursor.MIN_KEY, false);
-        for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            if (record.isDeleted() || (large && !record.isExpiring())) {
-                byte[] key = record.copyKey();
-                EncodedRecord shadowed = reader.findRecord(extents, 0, oldestRunEnd, key);
-                if (shadowed != null && reader.findRecord(extents, oldestRunEnd, extents.length, key) == null) {
-                    shadowedBytes += shadowed.getLengthBytes();
-                }
-            }
-        }
-        return shadowedBytes;
     }
 }

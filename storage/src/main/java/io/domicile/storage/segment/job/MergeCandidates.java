@@ -44,7 +44,8 @@ public final class MergeCandidates {
 
     /** Returns whether runs should be merged, unless they are small, new ones that the customer's next checkpoint merges. */
     boolean needsMerge(long[] extents, long shadowedBytes) {
-        int firstIndex = MergePolicy.selectFirstExtent(settings, extents, shadowedBytes, 0, 0, Long.MAX_VALUE);
+        int firstIndex =
+                MergePolicy.FEW_WRITES.selectFirstExtent(settings, extents, shadowedBytes, 0, 0, Long.MAX_VALUE);
         return firstIndex < extents.length
                 && (firstIndex == 0 || Runs.sumBytes(extents, firstIndex, extents.length) > settings.extentBytes());
     }

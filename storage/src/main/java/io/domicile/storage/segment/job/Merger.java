@@ -138,7 +138,7 @@ public final class Merger implements Job {
     private int selectFirstExtent(Customer customer) {
         return customer.isDamaged()
                 ? customer.extents.length
-                : MergePolicy.selectFirstExtent(
+                : MergePolicy.FEW_WRITES.selectFirstExtent(
                         storage.settings(), customer.extents, customer.getShadowedBytes(), 0, 0, Long.MAX_VALUE);
     }
 
@@ -237,7 +237,9 @@ public final class Merger implements Job {
         Customer customer = merge.customer;
         long[] input = Arrays.copyOfRange(customer.extents, merge.fromIndex, merge.toIndex);
         long[] extents = Runs.replaceRange(customer.extents, merge.fromIndex, merge.toIndex, merge.output);
-        long shadowedBytes = customer.getShadowedBytes() - (merge.fromIndex == 0 ? merge.initialShadowedBytes : 0);
+        long shadowedBytes = merge.fromIndex == 0
+                ? Math.max(0, customer.getShadowedBytes() - merge.initialShadowedBytes)
+                : ShadowedBytes.estimateAfterMerge(customer.getShadowedBytes(), Runs.sumBytes(input), merge.output);
         storage.log().changePins(merge.output, -1);
         storage.retireExtents(customer, input);
         return storage.writeDescriptor(

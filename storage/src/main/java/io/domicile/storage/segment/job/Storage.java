@@ -62,6 +62,10 @@ public record Storage(
         return shardReader.getSource().hasMissed() || stepReader.getSource().hasMissed();
     }
 
+    MergePolicy getMergePolicy() {
+        return needsReadAhead() ? MergePolicy.FEW_RUNS : MergePolicy.FEW_WRITES;
+    }
+
     /** Starts to load the extents from {@code fromIndex} on. */
     void startLoads(long[] addresses, int fromIndex) {
         for (int index = fromIndex; index < addresses.length; index++) {
@@ -92,7 +96,9 @@ public record Storage(
         customer.checkPinned();
         long address = log.appendDescriptor(descriptor, customer.descriptor);
         long[] extents = descriptor.extents();
+        long previousShadowedBytes = customer.getShadowedBytes();
         customer.setShadowedBytes(descriptor.shadowedBytes());
+        log.addShadowedBytes(customer.getShadowedBytes() - previousShadowedBytes);
         long deltaFloorSequence = descriptor.deltaFloorSequence();
         shardReader.queueEvictions(replacedExtents);
         return () -> {
