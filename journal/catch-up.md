@@ -6,6 +6,8 @@ The survivors of a lost region serve half as many requests again, and then also 
 nearly every customer has changed, so a merge copied almost the whole store, in replies of 512 KiB that each held the sender's
 thread. The returning process then took its groups by a timer, whether or not it could serve them.
 
+[Backlogs from the log on disk](disk-backlogs.md) have replaced the backlog in memory and its heap reserve.
+
 ## Steps
 
 Figures are single runs. "Nine nodes" is `bank` at 300,000 operations/s with an outage of 40 s, on a host with 0.6 to 0.8 cores
