@@ -25,7 +25,8 @@ class KnownReplicationFaultsTest {
             script.runForMillis(1_000);
             others.forEach(node -> node.getDevice().disk.setStalled(true));
             home.findShard(0).beginShutdown();
-            script.waitUntil(() -> !home.findShard(0).isLeading());
+            script.waitUntil(() -> script.listGroups(home).stream()
+                    .noneMatch(group -> group.getLeading() && group.getPartition() < FaultScript.PARTITION_COUNT));
 
             // The successor's vote is not durable, so nobody may answer, least of all the old leader.
             for (SimulatedNode node : script.cluster.listNodes(EU)) {
