@@ -74,3 +74,32 @@ requires the refusal of a repeated `If-Match` or `If-None-Match` line.
 | `ff635e11` | 4,001 to 9,000 | Three [listings that were answered twice](listing.md), and two [deferred cutovers that counted as losses](bugs/recovery-applies-discarded-cutover.md) |
 
 All six seeds pass on those commits with their fixes. Both campaigns precede the idle partitions and most bounded steps.
+
+## Transactions across customers and the feed
+
+A model that wrote none of this code made one run of 70 s on `415196c0`, with nine local processes and emulated delays. Twelve threads sent
+keyed `transactAcross` payments between 60 customers, beside one feed consumer. The faults were two kills, a pause and a wipe, each with one
+move and one erasure.
+
+| Check | Result |
+|---|---|
+| Payments | 13,898 were acknowledged and 5,247 refused. The 56 remaining customers had a ledger entry for each acknowledged one and for no refused one, and each balance matched its ledger. All 1,739 repeats were replays. |
+| Feed | 29,655 changes were in version order per customer, and none arrived behind a resolved time. They reproduced all records of the 52 customers who stayed. |
+| Byte search after `done` | No file of the source had any of the eight ids, which the ledger values contained too. One node had been rebuilt with an extent copy. Before the first move, the search found that customer on all three nodes. |
+| Violations planted in the recorded data | The checker found all five: a lost entry, a double debit, an applied refusal, a feed gap and a reordering. |
+
+Not covered: a catch-up from the log on disk (the leaders dropped the backlog at 18 MB, and the node merged), a retry after `outcome_unknown`
+(none occurred), the contents of departure and snapshot events, and later commits. `bin/fault-test` did not run, so this check says nothing
+about the residence filters.
+
+The model also read, but did not run, these changes of fault tests from `5067afdd` to `934c052c`.
+
+| Test | Judgement |
+|---|---|
+| `BoundedStepsTest`, `SlowDiskTest` | The first is stricter. The second excludes a new way to pass without a failback. |
+| `CatchUpStreamTest`, `LogRetentionTest`, `CommitTimeChecker` | As strict. A lower bound fell from 1 to 0, but the test now requires that the limit was exceeded. `cutoverScrubsTheBacklog` has other buffer sizes and the same assertions. |
+| `DueWorkTest` | Narrower: its re-home, takeover and move cases no longer have an intent or an open decision. |
+| `BalancerTest` | Weaker: convergence is required only once two thirds of each region run, and the test itself writes the saturated node's capacity. |
+| `RestoredDeploymentIT` | Weaker: it expects a quarantine and erases the customer by command, where the receipt alone had to erase it. |
+| `SecondFailureTest`, `ResidencyChecker`, `TrafficChecker` | Unchanged. |
+| Deletions | `BacklogForecastTest` and the planted bug `DEPARTED_NEIGHBOR_CONFIRMED` were deleted with their code. Eight new planted bugs cover residence. |
