@@ -18,3 +18,6 @@ then failed these tests at `b4dbc828`.
 
 `ClientLimitsIT.survivesUnfinishedFrames` failed once at `5067afdd`, because the node refused connections. It passed in 33 further runs, so the cause is unknown.
 In one sampled run, the heap took at most 428 of its 768 MiB. A failed integration test now shows the logs of stopped nodes.
+
+With [the feed's patch](../unapplied/README.md) and the feed always on, seed 312 violated `RECOVERY`: a customer had records that no prefix of its writes
+produces. The cause is unknown. That patch does not fix seed 143.

@@ -11,3 +11,6 @@ Apply each with `git apply --3way`, test it, and delete it here. None has passed
 | `takeover-and-generator` | A paced backlog after a takeover, and the generator's layout. One of its tests fails. |
 | `client` | Experiments with delayed frames, relays and connections per node |
 | `restart` | A faster restart. It compiles, and is neither tested nor measured. |
+| `residence` | Fixes `ScaleSimulationTest`, `FullDiskTest` and `CommandValidationTest`. It includes `test-fixes`. |
+| `backlogs` | An unverified change of `DiskBacklogTest` |
+| `feed-docs` | The feed's page in the manual, and its journal entry |
