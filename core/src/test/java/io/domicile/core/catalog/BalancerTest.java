@@ -118,6 +118,20 @@ class BalancerTest {
         assertThat(cluster.topology.listPartitions(saturated.id())).anyMatch(partition -> partition % 2 == 0);
     }
 
+    @Property
+    void movesNoReplicaToSaturatedOrLaggingNodeWithAutomaticCapacity(@ForAll boolean isLagging) {
+        ModelCluster cluster = new ModelCluster(2, 1, 15, 1);
+        cluster.workRates = partition -> partition % 2 == 0 ? 10_000 : 1_000;
+        int nodeId = cluster.getNode("eu-1-1").id();
+        List<Integer> initialPartitions = cluster.topology.listPartitions(nodeId);
+        (isLagging ? cluster.laggingNodeIds : cluster.saturatedNodeIds).add(nodeId);
+
+        for (int second = 0; second < 300; second++) {
+            cluster.runSeconds(1);
+            assertThat(cluster.topology.listPartitions(nodeId)).isSubsetOf(initialPartitions);
+        }
+    }
+
     @Example
     void growsWithFewestMovesAndEvenShards() {
         ModelCluster cluster = new ModelCluster(1, 4, 24, 1);

@@ -64,6 +64,8 @@ class RestoredDeploymentIT {
 
         // The erasure followed a lost recovery, after which its id could have belonged to another customer.
         assertThat(europe.sendRequest("GET", "eu:erased/records/key").body()).contains("ambiguous_erasure");
+        assertThat(europe.sendRequest("GET", "eu:erased/records/key").getField("code"))
+                .isEqualTo("records_damaged");
         europe.sendRequest("POST", "eu:erased/release").requireStatus(412);
         CLUSTER.runForJson("customer", "erase", "eu:erased");
         assertThat(europe.sendRequest("GET", "eu:erased/records/key").getField("code"))

@@ -67,6 +67,21 @@ class DueWorkTest {
         });
     }
 
+    @Test
+    void keepsIntentAndOpenDecisionsThroughATakeover() {
+        FaultScript.run(script -> {
+            commitWork(script, script.customer.digest(), WORK);
+
+            script.getNode(EU, 0).holdDown(true);
+            script.waitUntil(() -> script.cluster.listNodes(EU).stream()
+                    .filter(SimulatedNode::isRunning)
+                    .anyMatch(node ->
+                            DiscardedEntryRecoveryTest.getGroup(script, node, 0).getLeading()));
+
+            assertIndexedWork(script, WORK, 0);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsWorkThroughARestartAndARebuild(boolean hasCheckpoints) {

@@ -83,7 +83,7 @@ class UncommittedCutoverRecoveryTest {
             // Delays the promotion of the learner until after the cutover.
             script.cutLinks((from, to) -> from == learner.machine && to == voter.machine);
             int attempt = script.startMove(EU, US);
-            script.runForMillis(80);
+            waitForDestination(script, Residence.RESIDENCE_PREPARED);
             script.healLinks();
             isolateDuringCutover(script, List.of(voter, learner));
             abortMoveAtSuccessor(script, attempt);
