@@ -52,14 +52,17 @@ final class LoggedWrites {
                 versionsBeforeOffset.put(offsetVersion, offsetVersion - offset);
             }
         }
+        // A prepared part keeps the version of its intent, even if a recovery has raised the header's since.
+        boolean isPart = change.hasCommittedPart() && !mutations.isEmpty();
+        long recordVersion = isPart ? mutations.getFirst().getVersion() : version;
         if (version == 0
-                || !(hasOwnVersion || isRestore)
-                || mutations.stream().anyMatch(mutation -> mutation.getVersion() != version)) {
+                || !(hasOwnVersion || isRestore || isPart)
+                || mutations.stream().anyMatch(mutation -> mutation.getVersion() != recordVersion)) {
             return;
         }
         Write write = new Write(logged.getId(), change.getClear(), mutations);
         if (!parents.containsKey(write)) {
-            long parentVersion = version - 1;
+            long parentVersion = recordVersion - 1;
             while (versionsBeforeOffset.containsKey(parentVersion)) {
                 parentVersion = versionsBeforeOffset.get(parentVersion);
             }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CommittedPart;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LoggedWritesTest {
@@ -15,6 +17,7 @@ class LoggedWritesTest {
 
     private static final int FORMER_LEADER_ID = 0;
     private static final int SUCCESSOR_ID = 1;
+    private static final long RECOVERED_VERSION = 10_000_000_000_000L;
 
     private final LoggedWrites writes = new LoggedWrites();
 
@@ -38,6 +41,23 @@ class LoggedWritesTest {
         assertThat(canProduce(common, firstDiscarded, secondCommitted)).isFalse();
         assertThat(canProduce(common, firstCommitted, secondDiscarded)).isFalse();
         assertThat(canProduce(common, secondCommitted)).isFalse();
+    }
+
+    @Test
+    void acceptsPartThatIsResolvedAfterRecoveryOnlyOnItsOwnPrefix() {
+        LoggedChange first = createWrite(1, "first");
+        LoggedChange second = createWrite(2, "second");
+        Change.Builder resolve = createWrite(3, "part").change().toBuilder()
+                .setCommittedPart(CommittedPart.newBuilder().setPartCount(2));
+        resolve.getHeaderBuilder().setVersion(RECOVERED_VERSION + 1);
+        LoggedChange part = new LoggedChange(DIGEST, 0, resolve.build());
+        LoggedChange later = createWrite(RECOVERED_VERSION + 2, "later");
+        List.of(first, second, part, later).forEach(write -> commitWrite(SUCCESSOR_ID, write));
+
+        assertThat(canProduce(first, second, part)).isTrue();
+        assertThat(canProduce(first, second, part, later)).isTrue();
+        assertThat(canProduce(first, part)).isFalse();
+        assertThat(canProduce(first, second, later)).isFalse();
     }
 
     static LoggedChange createWrite(long sequence, String key) {
