@@ -17,6 +17,7 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.storage.directory.DataDirectory;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -190,6 +191,26 @@ class RevocationTest extends ClusterFixture {
             waitForRefusal("eu-" + name + "@" + NODE);
         }
         parseBody(200, nodes.sendRequest("eu-1-0@" + NODE, "GET", "/healthz", ""));
+    }
+
+    @Test
+    void answersAnAdminRequestWhoseCallerIsRevokedDuringItsExecution() throws Exception {
+        cluster.issueUserCertificate("eu", Role.ADMIN, "alice", CertificateAuthority.DEFAULT_VALIDITY);
+        parseBody(200, nodes.sendRequest("eu-alice", "GET", "/healthz", ""));
+        // The request then waits 5 s for a report of this node.
+        nodes.stopNode(NODE);
+        String body = new String(StrictJson.encode(new AdminRequest.RemoveNode(NODE, false)), UTF_8);
+        FutureTask<HttpResponse<String>> response =
+                new FutureTask<>(() -> nodes.sendRequest("eu-alice", "POST", "/v1/admin", body));
+        Thread.ofPlatform().daemon().start(response);
+        while (nodes.readAuditLines("eu-1-0").stream().noneMatch(line -> line.contains("remove_node"))) {
+            Thread.sleep(20);
+        }
+
+        revokeUser("alice");
+
+        assertThat(parseBody(400, response.get()).toString()).contains(NODE);
+        waitForRefusal("eu-alice");
     }
 
     @Test

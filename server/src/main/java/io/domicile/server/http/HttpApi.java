@@ -157,7 +157,8 @@ public final class HttpApi {
                             .addBefore(context.name(), null, new RevocationResponder(caller));
                     return;
                 }
-                if (!revocations.admitChannel(context.channel(), caller)) {
+                Runnable closeAction = () -> context.pipeline().fireUserEventTriggered(Drain.CLOSE_AS_REVOKED);
+                if (!revocations.admitChannel(context.channel(), caller, closeAction)) {
                     throw new HandshakeException(caller.describeRevocation());
                 }
                 ExpiryTimer.closeAtExpiry(context.channel());

@@ -64,14 +64,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean closing;
 
     private boolean isExecuting;
+    private boolean isExecutingAdminRequest;
     private boolean isDraining;
 
-    /** The pipeline events of a stopping node. */
+    /** The pipeline events that end a connection. */
     enum Drain {
         /** The next response ends the connection, which the caller learns from its headers. */
         CLOSE_AFTER_RESPONSE,
         /** Also, a connection without a request closes now. */
-        CLOSE_IF_IDLE
+        CLOSE_IF_IDLE,
+        /**
+         * The connection closes now, unless an admin request is executing. That request takes effect in any case, may be
+         * the revocation itself, and has no contents in its response.
+         */
+        CLOSE_AS_REVOKED
     }
 
     /** One request and its response. */
@@ -134,7 +140,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof Drain drain) {
             isDraining = true;
-            if (drain == Drain.CLOSE_IF_IDLE && receiving == null && !isExecuting) {
+            if ((drain == Drain.CLOSE_IF_IDLE && receiving == null && !isExecuting)
+                    || (drain == Drain.CLOSE_AS_REVOKED && !isExecutingAdminRequest)) {
                 context.close();
             }
         } else if (event instanceof IdleStateEvent idle) {
@@ -219,6 +226,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             receiving = null;
             isExecuting = true;
+            isExecutingAdminRequest = exchange.head != null && exchange.head.getEndpoint() == Endpoint.ADMINISTER;
             context.pipeline().get(InputGate.class).pauseInput();
             account.setEvictable(false);
             executeRequest(exchange).whenComplete((result, error) -> {
@@ -269,6 +277,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.keepAlive &= !isDraining;
         writeResponse(context, exchange, response).addListener(write -> {
             isExecuting = false;
+            isExecutingAdminRequest = false;
             account.tryResize(0);
             if (write.isSuccess() && !closing && exchange.keepAlive && !isDraining) {
                 readNextRequest(context.pipeline());

@@ -16,7 +16,9 @@ public final class RevocationFilter {
 
     private final BooleanSupplier initializationCheck;
     private final TopologySource source;
-    private final Map<Channel, Identity> peersByChannel = new ConcurrentHashMap<>();
+    private final Map<Channel, Peer> peersByChannel = new ConcurrentHashMap<>();
+
+    private record Peer(Identity identity, Runnable closeAction) {}
 
     public RevocationFilter(TopologySource source, BooleanSupplier initializationCheck) {
         this.initializationCheck = initializationCheck;
@@ -30,8 +32,13 @@ public final class RevocationFilter {
 
     /** Watches {@code channel} until it closes. Returns false, and closes it, if {@code peer} is already revoked. */
     public boolean admitChannel(Channel channel, Identity peer) {
+        return admitChannel(channel, peer, channel::close);
+    }
+
+    /** A later revocation runs {@code closeAction} on any thread, which must stop the input in a task of the channel's loop. */
+    public boolean admitChannel(Channel channel, Identity peer, Runnable closeAction) {
         // Added before the check, so that a concurrent revocation is seen here or in closeRevoked.
-        peersByChannel.put(channel, peer);
+        peersByChannel.put(channel, new Peer(peer, closeAction));
         channel.closeFuture().addListener(closed -> peersByChannel.remove(channel));
         if (isRevoked(peer)) {
             channel.close();
@@ -49,9 +56,9 @@ public final class RevocationFilter {
 
     /** Must be called after each change of the source's topology or revocations. */
     public void closeRevoked() {
-        peersByChannel.forEach((channel, peer) -> {
-            if (isRevoked(peer)) {
-                channel.close();
+        peersByChannel.values().forEach(peer -> {
+            if (isRevoked(peer.identity())) {
+                peer.closeAction().run();
             }
         });
     }
