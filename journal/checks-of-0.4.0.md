@@ -103,3 +103,12 @@ The model also read, but did not run, these changes of fault tests from `5067afd
 | `RestoredDeploymentIT` | Weaker: it expects a quarantine and erases the customer by command, where the receipt alone had to erase it. |
 | `SecondFailureTest`, `ResidencyChecker`, `TrafficChecker` | Unchanged. |
 | Deletions | `BacklogForecastTest` and the planted bug `DEPARTED_NEIGHBOR_CONFIRMED` were deleted with their code. Eight new planted bugs cover residence. |
+
+## Residence filters and backlogs from the log on disk
+
+A model that wrote neither made one run of each on `6dc17495`, with nine local processes on a shared machine.
+
+| Check | Result |
+|---|---|
+| `bin/fault-test --duration 200`, seed 1688397457 | Passed, with 27 faults, 272 finished and 64 aborted moves, and 29 erasures. The proxy saw 1.6 M markers inside jurisdictions and 535,000 across borders, none at a node that may not have it. Its load is too light for a backlog on disk. |
+| `bank` with 30,000 customers, 24,000 operations/s, 55 moves/s and heaps of 1 GiB. `eu-1` was away for 80 s. | No violation and no miss. The survivors read 186,000 entries from their logs, 31,000 of them purged, and nobody merged. The search of 3.7 GB found every customer in its own jurisdiction and nowhere else. It does not observe the traffic. |
