@@ -928,12 +928,13 @@ components:
         cursors: {type: array, items: {type: string}}
     FeedPage:
       type: object
-      required: [events, cursor, resolved_time]
+      required: [events, cursor, start_time, resolved_time]
       properties:
         events:
           type: array
           items: {$ref: "#/components/schemas/FeedEvent"}
         cursor: {type: string, description: The position after this page. It can encode a record key.}
+        start_time: {type: integer, format: int64, description: The earliest cut of the range. It rises until resolved_time is above 0.}
         resolved_time: {type: integer, format: int64, description: The pages so far have every change of the range that takes effect up to this time.}
     CustomerChanges:
       type: object

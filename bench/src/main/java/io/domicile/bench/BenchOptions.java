@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param durationSeconds the measured time; windows, ramps and the fault timeline scale in proportion
  * @param baselineReport for remote nodes: the JSON report of the same workload at 2% of the rate
  * @param share this generator's part of the customers and rates, which are those of the whole run
+ * @param readsFeed whether this generator reads and checks the change feeds, which must be enabled
  */
 public record BenchOptions(
         String workload,
@@ -19,10 +20,11 @@ public record BenchOptions(
         @Nullable Double durationSeconds,
         @Nullable Integer clientsPerRegion,
         @Nullable Path baselineReport,
-        GeneratorShare share) {
+        GeneratorShare share,
+        boolean readsFeed) {
     /** The options of a run with one generator. */
     public BenchOptions(
             String workload, @Nullable Integer customers, @Nullable Double rate, @Nullable Double durationSeconds) {
-        this(workload, customers, rate, durationSeconds, null, null, GeneratorShare.ALL);
+        this(workload, customers, rate, durationSeconds, null, null, GeneratorShare.ALL, false);
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.client;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.client.internal.SharedTopology;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -155,6 +156,11 @@ public final class DomicileClient implements AutoCloseable {
      */
     public CompletableFuture<CustomerPage> listCustomers(CustomerQuery query) {
         return pager.readPage(query);
+    }
+
+    /** Returns the digest by which feeds, listings and receipts name a customer. */
+    public Digest computeDigest(String customerId) {
+        return encoder.computeDigest(customerId);
     }
 
     /** Opens a feed with the fewest ranges, which is one per 256 partitions. */

@@ -14,6 +14,11 @@ public sealed interface FeedEvent {
 
     long time();
 
+    /** Returns the earliest cut that includes this event. */
+    default long getEffectiveTime() {
+        return time();
+    }
+
     /**
      * A put or a deletion.
      *

@@ -189,7 +189,7 @@ final class RequestEncoder {
         return beginRequest(computeDigest(customerId), getIssuer(customerId), options, commandBytes, writers);
     }
 
-    private Digest computeDigest(String customerId) {
+    Digest computeDigest(String customerId) {
         Contents.requireWellFormed(customerId);
         throwIfFailed(Requests.validateCustomerId(customerId));
         return digester.get().computeDigest(customerId);

@@ -13,6 +13,7 @@ public record Violation(Kind kind, String detail) {
         WRONG_CONDITION,
         WRONG_BALANCE,
         WRONG_SCAN,
+        WRONG_FEED,
         WRONG_JURISDICTION,
         WRONG_PLACEMENT,
         UNEXPECTED_ERROR,

@@ -62,6 +62,7 @@ public final class Bench {
         }
         try (BenchRun run =
                 new BenchRun(cluster, workload, options.share(), new SecureRandom().nextLong(), coreCount, progress)) {
+            run.setReadsFeed(options.readsFeed());
             return run.execute(notes, baseline);
         }
     }

@@ -5,6 +5,7 @@ import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
 import io.domicile.bench.check.ContentGenerator;
+import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.report.BenchReport;
 import io.domicile.bench.report.LatencyBaseline;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,8 @@ public final class BenchRun implements AutoCloseable {
     private final List<EventLoop> loops = new ArrayList<>();
     private final ClientPool clients;
     private final ViolationLog violations = new ViolationLog();
+    private boolean readsFeed;
+    private @Nullable FeedConsumers feeds;
 
     /**
      * Prepares a run whose customer ids and traffic derive from {@code seed}.
@@ -90,6 +94,10 @@ public final class BenchRun implements AutoCloseable {
                 share.count(),
                 Runtime.getRuntime().availableProcessors());
         clients = new ClientPool(regions, layout);
+    }
+
+    void setReadsFeed(boolean newReadsFeed) {
+        readsFeed = newReadsFeed;
     }
 
     /** Runs all phases. {@code initialNotes} start the report's notes. */
@@ -142,6 +150,7 @@ public final class BenchRun implements AutoCloseable {
                 .mapToObj(index -> Worker.Assignment.create(
                         workload, population, customer -> layout.getHomeThread(customer) == index))
                 .toList();
+        feeds = readsFeed ? new FeedConsumers(cluster, population.getCustomers(), violations) : null;
         heapTuning.join();
         // This promotes the models, which the young collections of the run would otherwise mark and copy.
         System.gc();
@@ -150,7 +159,9 @@ public final class BenchRun implements AutoCloseable {
         RunClock clock = new RunClock.SystemClock(
                 System.nanoTime() + Duration.between(Instant.now(), origin).toNanos());
         progress.reportProgress("the measurement starts at " + origin);
-        RunContext context = new RunContext(workload, clock, regions, FaultHistory.createEmpty(), clients, violations);
+        ObjLongConsumer<Customer> writeListener = feeds == null ? (_, _) -> {} : feeds.startReading(origin);
+        RunContext context = new RunContext(
+                workload, clock, regions, FaultHistory.createEmpty(), clients, violations, writeListener);
         MoveSampler moveSampler = new MoveSampler(
                 cluster,
                 contents,
@@ -183,6 +194,9 @@ public final class BenchRun implements AutoCloseable {
         }
 
         List<String> notes = new ArrayList<>(initialNotes);
+        if (feeds != null) {
+            feeds.finishReading(scaleFigures, notes);
+        }
         if (localNodes.isEmpty()) {
             notes.add(
                     "The nodes are remote, so their files were not searched, and their CPU time, steal and device bytes were not measured.");
@@ -267,6 +281,9 @@ public final class BenchRun implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, and have no work left.
     public void close() {
+        if (feeds != null) {
+            feeds.close();
+        }
         clients.close();
         loops.forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     }

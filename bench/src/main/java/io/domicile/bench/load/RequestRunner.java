@@ -185,6 +185,9 @@ final class RequestRunner {
                 synchronized (customer) {
                     addResult(request.checkResult(result));
                 }
+                if (request.isWrite()) {
+                    context.writeListener().accept(customer, result.getVersion());
+                }
                 failure = null;
                 resultTrace = result.getTrace();
                 resultJurisdiction = regions.getJurisdictionNames().indexOf(result.getJurisdiction());

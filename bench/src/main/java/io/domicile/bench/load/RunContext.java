@@ -1,7 +1,9 @@
 package io.domicile.bench.load;
 
+import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.ViolationLog;
 import io.domicile.bench.workload.Workload;
+import java.util.function.ObjLongConsumer;
 
 /** What all threads of the measurement share. */
 record RunContext(
@@ -10,4 +12,5 @@ record RunContext(
         RegionMap regions,
         FaultHistory faults,
         ClusterClients clients,
-        ViolationLog violations) {}
+        ViolationLog violations,
+        ObjLongConsumer<Customer> writeListener) {}

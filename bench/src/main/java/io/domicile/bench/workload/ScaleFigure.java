@@ -14,6 +14,8 @@ public enum ScaleFigure {
     INDEX_BYTES_PER_CUSTOMER,
     /** Probes, lease renewals and attempts that were not served. */
     EXTRA_REQUESTS_PER_OPERATION,
+    /** At p99, from the commit time of a change until a consumer of the feed has it. */
+    FEED_LAG_MILLIS,
     ADD_NODE_SECONDS,
     DRAIN_SECONDS,
     /** The merges by which returning nodes caught up. */

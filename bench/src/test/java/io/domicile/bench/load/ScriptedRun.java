@@ -186,7 +186,8 @@ final class ScriptedRun {
                 faults,
                 limits);
         ViolationLog violations = new ViolationLog();
-        RunContext context = new RunContext(workload, clock, regions, FaultHistory.createEmpty(), cluster, violations);
+        RunContext context =
+                new RunContext(workload, clock, regions, FaultHistory.createEmpty(), cluster, violations, (_, _) -> {});
         StatisticsCollector collector = new StatisticsCollector(workload, regions.getRegionNames());
         WindowRecorder recorder = collector.createRecorder();
         MoveSampler sampler = new MoveSampler(cluster, contents, context, Runnable::run);

@@ -75,6 +75,11 @@ public final class BenchCommand implements Callable<Integer> {
                     "For remote nodes: the JSON report of a run at 2%% of the rate. Each latency limit is added to its percentile.")
     private @Nullable Path baselineReport;
 
+    @Option(
+            names = "--feed",
+            description = "Also read the change feeds, which must be enabled, check them, and report their lag.")
+    private boolean readsFeed;
+
     @ArgGroup(exclusive = false, heading = "Several generators; give all three options:%n")
     private @Nullable GeneratorOptions generator;
 
@@ -111,7 +116,7 @@ public final class BenchCommand implements Callable<Integer> {
                 ? GeneratorShare.ALL
                 : new GeneratorShare(generator.runName, generator.index, generator.count);
         BenchOptions options = new BenchOptions(
-                workload, customerCount, rate, durationSeconds, clientsPerRegion, baselineReport, share);
+                workload, customerCount, rate, durationSeconds, clientsPerRegion, baselineReport, share, readsFeed);
         BenchReport report = ShutdownGuard.callInterruptibly(() -> runWorkload(options));
         console.printResult(report, report::renderText);
         if (report.isVoid()) {

@@ -81,6 +81,7 @@ public final class FeedPrinter {
         FeedPage page = new FeedPage(
                 List.of(),
                 Retries.sendRequest(() -> client.openFeed(FeedStart.NOW)).getFirst(),
+                0,
                 0);
         while (page.resolvedTime() == 0) {
             String cursor = page.cursor();

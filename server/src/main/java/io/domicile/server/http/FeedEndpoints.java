@@ -21,7 +21,7 @@ record FeedEndpoints(DomicileClient client) {
 
     record CursorsJson(List<String> cursors) {}
 
-    record PageJson(List<FeedEventJson> events, String cursor, long resolvedTime) {
+    record PageJson(List<FeedEventJson> events, String cursor, long startTime, long resolvedTime) {
         /** Omits the cursor, which can hold a record key. */
         @Override
         public String toString() {
@@ -45,7 +45,9 @@ record FeedEndpoints(DomicileClient client) {
     CompletableFuture<FullHttpResponse> readChanges(RequestHead head) {
         return client.readChanges(head.requireFeedCursor())
                 .thenApplyAsync(page -> createJsonResponse(
-                        OK, new PageJson(encodeEvents(page.events()), page.cursor(), page.resolvedTime())));
+                        OK,
+                        new PageJson(
+                                encodeEvents(page.events()), page.cursor(), page.startTime(), page.resolvedTime())));
     }
 
     CompletableFuture<FullHttpResponse> readCustomerChanges(RequestHead head) {

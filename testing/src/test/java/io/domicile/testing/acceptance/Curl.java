@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Calls the HTTP API of one region's node with curl. Paths are relative to {@code /v1/customers/}. */
+/** Calls the HTTP API of one region's node with curl. Relative paths start at {@code /v1/customers/}. */
 record Curl(ClusterExtension cluster, String region, String role) {
     /** An HTTP response. */
     record Response(int status, String body) {
@@ -45,8 +45,9 @@ record Curl(ClusterExtension cluster, String region, String role) {
         command.addAll(
                 List.of("--key", cluster.getCredentialFile(region, role, "key").toString()));
         command.addAll(List.of(options));
-        command.add(
-                cluster.getNodeField(region, "http_url") + "/v1/customers" + (path.startsWith("?") ? "" : "/") + path);
+        command.add(cluster.getNodeField(region, "http_url")
+                + (path.startsWith("/") ? "" : path.startsWith("?") ? "/v1/customers" : "/v1/customers/")
+                + path);
         return CommandResult.runCommand(command);
     }
 

@@ -253,6 +253,30 @@ enum PlantedBug {
             ": Customers.isResident(header.getPlacement());",
             ": header.getPlacement().getResidenceValue() != 0;",
             Invariant.LISTING),
+    FEED_BEYOND_CLOSED_TIME(
+            "core.feed.FeedService",
+            "setEndTime(frontier.closedTime())",
+            "setEndTime(partition.getRecentChanges().getHighestTime())",
+            Invariant.FEED),
+    FEED_IGNORES_REPLACEMENT(
+            "core.feed.JournalReader",
+            "record.getKind() == JournalKind.JOURNAL_KIND_CHANGE &&",
+            "!isCreation() &&",
+            Invariant.FEED),
+    SNAPSHOT_COMPLETE_TOO_EARLY(
+            "core.feed.PageWriter", "header.getVersion() == snapshot.getVersion()", "true", Invariant.FEED),
+    DEPARTURE_ONLY_WITHIN_WINDOW(
+            "core.feed.PageWriter",
+            "if (move.getDepartureTime() >",
+            "if (move.getDepartureTime() <= endTime && move.getDepartureTime() >",
+            Invariant.FEED),
+    RECENT_CHANGES_SPAN_RESTART(
+            "core.partition.RecentChanges", "group.coveredTime > fromTime", "false", Invariant.FEED),
+    FEED_KEY_WITHOUT_RESIDENCE(
+            "protocol.Requests",
+            "!request.getReadChanges().getWindow().getSnapshot().getNextKey().isEmpty()",
+            "false",
+            Invariant.RESIDENCY),
     RESTORES_MIXED(
             "core.request.RestoreCommand",
             "placement.getEpoch() != part.getPreviousEpoch()",

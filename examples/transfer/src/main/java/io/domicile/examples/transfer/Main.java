@@ -61,7 +61,7 @@ public final class Main {
         return accepted;
     }
 
-    private static DomicileClient openClient(Path directory, String role, String endpoints) {
+    static DomicileClient openClient(Path directory, String role, String endpoints) {
         return DomicileClient.builder()
                 .setEndpoints(List.of(endpoints.split(",")))
                 .setCredentials(

@@ -1,0 +1,172 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The change feed through Java, HTTP and the command line. */
+class FeedIT {
+    private static final int ACCOUNT_COUNT = 40;
+    private static final long INITIAL_BALANCE = 1_000;
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void enableFeeds() {
+        Stream.of("eu-1", "us-1", "br-1")
+                .forEach(region -> runFeed("enable", "--region", region).requireSuccess());
+    }
+
+    @Test
+    void httpFeedHasChangesAndDepartureAndErasureCoversJournal() throws IOException {
+        Curl app = new Curl(CLUSTER, "eu-1", "app");
+        Curl feed = new Curl(CLUSTER, "eu-2", "feed");
+        String secret = "journaled-" + UUID.randomUUID();
+        AtomicReference<String> cursor = new AtomicReference<>(openFeed(feed));
+        app.createCustomer("eu:http");
+        app.putRecord("eu:http", "key", secret);
+        app.sendRequest("DELETE", "eu:http/records/key").requireStatus(204);
+
+        List<JsonNode> events = readEvents(feed, cursor, 3);
+
+        assertThat(events)
+                .map(event -> event.required("type").asText())
+                .containsExactly("snapshot", "change", "change");
+        assertThat(events.get(1).at("/mutations/0/value_base64").binaryValue())
+                .asString()
+                .isEqualTo(secret);
+        assertThat(events.get(2).at("/mutations/0/op").asText()).isEqualTo("delete");
+        assertThat(feed.sendRequest("GET", "eu:http/changes").parseBody().required("events"))
+                .containsExactlyElementsOf(events.subList(1, 3));
+
+        new Curl(CLUSTER, "eu-1", "admin").moveCustomer("eu:http", "us-1");
+
+        JsonNode departure = readEvents(feed, cursor, 1).getFirst();
+        assertThat(departure.required("digest")).isEqualTo(events.getFirst().required("digest"));
+        assertThat(departure.required("destination_jurisdiction").asText()).isEqualTo("us");
+        assertThat(CommandResult.runCommand(List.of(
+                                "grep", "-rlFs", secret, CLUSTER.getDirectory().toString()))
+                        .stdout())
+                .as("files with the deleted value, in any jurisdiction")
+                .isEmpty();
+    }
+
+    @Test
+    void refusesInvalidCursorsAndRoles() {
+        Curl feed = new Curl(CLUSTER, "eu-1", "feed");
+        String cursor = openFeed(feed);
+        new Curl(CLUSTER, "eu-1", "app").createCustomer("eu:roles");
+
+        for (String invalid :
+                List.of("", "*", "AAAA", cursor.substring(4), openFeed(new Curl(CLUSTER, "us-1", "feed")))) {
+            assertThat(feed.sendOnce("GET", "/v1/changes?cursor=" + invalid)
+                            .requireStatus(400)
+                            .getField("detail"))
+                    .contains("cursor");
+        }
+        feed.sendOnce("POST", "/v1/feeds", "--data", "{\"from\": \"now\", \"range_count\": 0}")
+                .requireStatus(400);
+        new Curl(CLUSTER, "eu-1", "app")
+                .sendOnce("GET", "/v1/changes?cursor=" + cursor)
+                .requireStatus(403);
+        feed.sendRequest("GET", "?limit=1").requireStatus(200);
+        feed.sendOnce("PUT", "eu:roles/records/key", "--data", "value").requireStatus(403);
+        String transaction = "{\"operations\": [{\"op\": \"%s\", \"key\": \"key\"}]}";
+        feed.sendRequest("POST", "eu:roles/transactions", "--data", transaction.formatted("get"))
+                .requireStatus(200);
+        feed.sendOnce("POST", "eu:roles/transactions", "--data", transaction.formatted("delete"))
+                .requireStatus(403);
+        try (DomicileClient app = CLUSTER.openClient("eu-1");
+                DomicileClient reader = CLUSTER.openClient("eu-1", "feed")) {
+            assertThatThrownBy(() -> app.asBlocking().readChanges(cursor))
+                    .hasMessageContaining("needs role admin or feed");
+            assertThatThrownBy(() -> reader.asBlocking().put("eu:roles", "key", Contents.EMPTY))
+                    .hasMessageContaining("needs role app");
+        }
+        runFeed("disable", "--region=eu-1").requireSuccess();
+        assertThat(feed.sendRequest("GET", "/v1/changes?cursor=" + cursor)
+                        .requireStatus(412)
+                        .getField("detail"))
+                .contains("feed enable");
+    }
+
+    @Test
+    void commandResumesFromCheckpoint() {
+        Curl app = new Curl(CLUSTER, "us-1", "app");
+        String[] read = {
+            "read",
+            "--region=us-1",
+            "--checkpoint",
+            directory.resolve("checkpoint").toString()
+        };
+        app.createCustomer("us:command");
+        app.putRecord("us:command", "first-key", "1");
+        assertThat(runFeed(read).requireSuccess().stdout())
+                .contains("\"type\":\"snapshot\",\"customer\":\"us:command\"", "first-key");
+        app.putRecord("us:command", "second-key", "2");
+
+        String output = runFeed(read).requireSuccess().stdout();
+
+        assertThat(output).hasLineCount(1).contains("\"type\":\"change\"", "second-key");
+        assertThat(runFeed(read).requireSuccess().stdout()).isEmpty();
+        assertThat(CLUSTER.runCommand("customer", "changes", "us:command")
+                        .requireSuccess()
+                        .stdout())
+                .hasLineCount(2)
+                .endsWith(output);
+    }
+
+    /** The latency limits may fail on a busy machine, so only the checks of answers count. */
+    @Test
+    void hasEveryAcknowledgedChangeThroughMovesAndRegionLoss() throws IOException {
+        CommandResult result = CLUSTER.runCommand(
+                "bench", "--feed", "--customers=1000", "--rate=600", "--duration=20", "--output=json");
+        JsonNode report = ClusterExtension.MAPPER.readTree(result.stdout());
+
+        assertThat(report.path("violation_count").asInt(-1)).as("%s", result).isZero();
+        assertThat(report.required("notes").toString()).containsPattern("The feeds had [0-9]{4} changes");
+    }
+
+    private static CommandResult runFeed(String... arguments) {
+        return CLUSTER.runCommand(
+                Stream.concat(Stream.of("feed"), Stream.of(arguments)).toArray(String[]::new));
+    }
+
+    private static String openFeed(Curl curl) {
+        return curl.sendRequest("POST", "/v1/feeds", "--data", "{\"from\": \"now\"}")
+                .requireStatus(200)
+                .parseBody()
+                .at("/cursors/0")
+                .asText();
+    }
+
+    private static List<JsonNode> readEvents(Curl curl, AtomicReference<String> cursor, int minCount) {
+        List<JsonNode> events = new ArrayList<>();
+        ClusterExtension.waitUntil("the feed has " + minCount + " events", () -> {
+            Curl.Response page = curl.sendRequest("GET", "/v1/changes?cursor=" + cursor.get())
+                    .requireStatus(200);
+            page.parseBody().required("events").forEach(events::add);
+            cursor.set(page.getField("cursor"));
+            return events.size() >= minCount;
+        });
+        return events;
+    }
+}

@@ -1,0 +1,162 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.CustomerChangePage;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.ReadCustomerChanges;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Paths of the change feed that seeds do not reach. A {@link FeedConsumer} checks every event and cut. */
+class FeedTest {
+    private static final int PAUSE_MILLIS = 20;
+    private static final ShardSettings SMALL_PAGES = FaultScript.createSettings(1_000);
+
+    @Test
+    void replacesOnlyUnrecordedChangesBySnapshot() {
+        runWithConsumer(900, (script, consumer) -> {
+            setRetention(script, 0);
+            script.write(EU, "key", "unrecorded");
+            script.waitUntil(() -> consumer.findLastFailure() != null);
+            assertThat(consumer.findLastFailure().getDetail()).contains("run 'feed enable'");
+            setRetention(script, 900);
+            awaitConsumer(script, consumer);
+
+            assertThat(getCount(script, "feed_breaks")).isEqualTo(1);
+            assertThat(readChanges(script, 0).getHasMore()).isTrue();
+            CustomerChangePage page = readChanges(script, readChanges(script, 0).getVersion());
+            assertThat(page.getHasGap()).isTrue();
+            assertThat(page.getHasMore()).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, 0", "2, 1"})
+    void resumesAfterTheRecentChangesAreForgotten(int retentionSeconds, int expectedBreakCount) {
+        runWithConsumer(retentionSeconds, (script, consumer) -> {
+            consumer.setPaused(true);
+            script.write(EU, "key", "first");
+            script.runForMillis(40_000);
+            script.write(EU, "key", "second");
+            // The watermark of this write expires the first one, once a replica has applied it.
+            script.runForMillis(500);
+            long scannedCount = script.sumCounters(EU, "feed_customers_scanned");
+            consumer.setPaused(false);
+            awaitConsumer(script, consumer);
+
+            assertThat(script.sumCounters(EU, "feed_customers_scanned")).isGreaterThan(scannedCount);
+            assertThat(getCount(script, "feed_breaks")).isEqualTo(expectedBreakCount);
+        });
+    }
+
+    /** The residency checks fail if the consumer sends its key, and the move ends without the consumer. */
+    @Test
+    void reportsDepartureInTheMiddleOfSnapshot() {
+        runWithConsumer(900, (script, _) -> {
+            IntStream.range(0, 60).forEach(index -> script.write(EU, "key" + index, "v".repeat(400)));
+            FeedConsumer consumer = startConsumer(script);
+            script.waitUntil(() -> consumer.findCursor() != null
+                    && consumer.findCursor().getWindow().hasSnapshot());
+            consumer.setPaused(true);
+
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            consumer.setPaused(false);
+
+            script.waitUntil(() -> consumer.findDifference(script.customer, null) == null);
+        });
+    }
+
+    @Test
+    void readsChangesOfOneCustomerAfterEachVersion() {
+        runWithConsumer(900, (script, _) -> {
+            List<Long> versions = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                versions.add(script.call(EU, script.createPut("key", "value" + index))
+                        .getTransaction()
+                        .getVersion());
+                if (index % 7 == 0) {
+                    assertThat(script.call(EU, script.createRehome((index / 7 + 1) % 3))
+                                    .hasPlacement())
+                            .isTrue();
+                }
+            }
+
+            for (int index = 0; index < versions.size(); index++) {
+                List<ChangeEvent> events = new ArrayList<>();
+                CustomerChangePage page = CustomerChangePage.newBuilder()
+                        .setVersion(versions.get(index))
+                        .setHasMore(true)
+                        .build();
+                while (page.getHasMore()) {
+                    page = readChanges(script, page.getVersion());
+                    assertThat(page.getHasGap()).isFalse();
+                    events.addAll(page.getEventsList());
+                }
+                assertThat(events).map(ChangeEvent::getVersion).isEqualTo(versions.subList(index + 1, versions.size()));
+            }
+        });
+    }
+
+    private static void runWithConsumer(int retentionSeconds, BiConsumer<FaultScript, FeedConsumer> steps) {
+        Topology topology = FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), retentionSeconds);
+        FaultScript.runWithoutCustomer(topology, SMALL_PAGES, script -> {
+            FeedConsumer consumer = startConsumer(script);
+            script.initializeCustomer();
+            awaitConsumer(script, consumer);
+            steps.accept(script, consumer);
+        });
+    }
+
+    private static FeedConsumer startConsumer(FaultScript script) {
+        FeedConsumer consumer = new FeedConsumer(script.cluster, EU, true, PAUSE_MILLIS, new SplittableRandom(1));
+        consumer.readNextPage();
+        return consumer;
+    }
+
+    private static void awaitConsumer(FaultScript script, FeedConsumer consumer) {
+        Request scan = script.customer
+                .createRequest()
+                .setScan(Scan.newBuilder().setLimit(Limits.MAX_SCAN_RECORDS))
+                .build();
+        List<StoredRecord> records = script.call(EU, scan).getScan().getRecordsList();
+        script.waitUntil(() -> consumer.findDifference(script.customer, records) == null);
+    }
+
+    private static void setRetention(FaultScript script, int seconds) {
+        MapEditor editor = new MapEditor(script.cluster, EU);
+        editor.addEdit("configure the feed", false, (topology, _) -> MapEdits.configureFeed(topology, "eu", seconds));
+        script.waitUntil(() -> editor.findPendingEdit() == null
+                && script.cluster.listNodes(EU).stream().allMatch(script.cluster.maps::isUpToDate));
+    }
+
+    private static CustomerChangePage readChanges(FaultScript script, long afterVersion) {
+        Response response = script.await(script.startUnrecordedCall(script.customer
+                .createRequest()
+                .setReadCustomerChanges(ReadCustomerChanges.newBuilder().setAfterVersion(afterVersion))
+                .build()));
+        assertThat(response.hasCustomerChangePage()).as("%s", response).isTrue();
+        return response.getCustomerChangePage();
+    }
+
+    private static long getCount(FaultScript script, String counter) {
+        return script.cluster.environment.getCounters().getOrDefault(counter, 0L);
+    }
+}
