@@ -43,6 +43,9 @@ public interface RecordStore extends AutoCloseable {
     /** The first byte of the keys that belong to the system. No key of a user contains it. */
     byte SYSTEM_KEY_PREFIX = (byte) 0xFF;
 
+    /** The second and last byte of the system key of a customer's id, which the change feed reads with each change. */
+    byte CUSTOMER_ID_KIND = 'c';
+
     /** The result of {@link #scanPrefix}. */
     enum ScanStatus {
         /** The range or the visitor has ended the scan. */

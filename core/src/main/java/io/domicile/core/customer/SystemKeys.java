@@ -3,6 +3,7 @@ package io.domicile.core.customer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.storage.RecordStore;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,7 +19,7 @@ public final class SystemKeys {
     /** Greater than every key. */
     public static final ByteString END = ByteString.copyFrom(new byte[] {PREFIX, PREFIX});
 
-    public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, 'c'});
+    public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, RecordStore.CUSTOMER_ID_KIND});
 
     /** No stored result has a lower key. */
     public static final ByteString FIRST_RESULT = ByteString.copyFrom(new byte[] {PREFIX, 'i'});

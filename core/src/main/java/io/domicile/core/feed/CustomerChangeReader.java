@@ -52,7 +52,7 @@ public final class CustomerChangeReader {
 
     /** The page ends before a break in the journal, so that the next one reports it. */
     private void addEvents(Digest digest, long firstTime, CustomerChangePage.Builder page) {
-        ByteString customerId = journal.readCustomerId(digest);
+        ByteString customerId = journal.readCustomerId(digest, /* fillsCache= */ true);
         long[] knownTime = {firstTime};
         long[] pageBytes = {0};
         journal.visitEntries(digest, firstTime - 1, entry -> {

@@ -38,6 +38,12 @@ public final class FeedService {
     /** It spans a heartbeat and several ticks. The client then asks another replica. */
     private static final long MAX_WAIT_MILLIS = 500;
 
+    /** The closed time also rises slightly with each of the first two ticks of an interval, which would end a poll too early. */
+    private static final long MIN_WINDOW_MICROS = 50_000;
+
+    /** Then a shorter window is served, because times advance slowly while the hybrid clock is ahead of the wall clocks. */
+    private static final long MAX_WINDOW_DELAY_MILLIS = 150;
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final LoopScheduler loopScheduler;
@@ -95,6 +101,7 @@ public final class FeedService {
     private final class OpenRequest {
         private final LoopScheduler.Task task = loopScheduler.createTask(WorkClass.FEED, this::runStep);
         private final RecordLoad load = new RecordLoad();
+        private final long arrivalMillis = clock.getNowMillis();
         private final Digest first;
         private final long deadlineMillis;
         private final Consumer<Response.Builder> responder;
@@ -150,6 +157,11 @@ public final class FeedService {
             ClosedTimes.Frontier frontier = partition.getClosedTimes().computeFrontier();
             if (frontier.closedTime() < computeMinClosedTime(command, partition)) {
                 return reportIfOverdue(partition, "has not received the ticks of all three leaders");
+            }
+            if (!command.hasWindow()
+                    && frontier.closedTime() - command.getFromTime() < MIN_WINDOW_MICROS
+                    && clock.getNowMillis() < Math.min(deadlineMillis, arrivalMillis + MAX_WINDOW_DELAY_MILLIS)) {
+                return null;
             }
             ChangePage.Builder page = readPage(command, partition, frontier);
             return page != null

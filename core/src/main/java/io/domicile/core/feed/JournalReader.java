@@ -5,12 +5,15 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.JournalKind;
 import io.domicile.protocol.wire.JournalRecord;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +55,14 @@ final class JournalReader {
     /** Reading a record takes about as long as copying this many bytes. */
     private static final int RECORD_OVERHEAD_BYTES = 128;
 
+    private static final int MAX_LOOKUP_COUNT = 4;
+
     private static final JournalRecord DROPPED_RECORD = JournalRecord.newBuilder()
             .setKind(JournalKind.JOURNAL_KIND_REPLACEMENT)
             .build();
 
     private final RecordStore store;
+    private final Slice customerIdKey = Slice.copyOf(SystemKeys.CUSTOMER_ID);
 
     JournalReader(RecordStore store) {
         this.store = store;
@@ -68,18 +74,40 @@ final class JournalReader {
         // millions.
         store.scanSlice(digest, SystemKeys.forJournal(afterTime + 1), 1, Long.MAX_VALUE, record -> {
             long time = SystemKeys.findJournalTime(record.getKey());
-            return time != 0 && visitor.test(decodeEntry(time, record));
+            return time != 0 && visitor.test(decodeEntry(time, record.getExpiresAtMillis(), record.getValue()));
         });
     }
 
-    private static Entry decodeEntry(long time, RecordView record) {
-        return record.isDeleted()
-                ? new Entry(time, 0, RECORD_OVERHEAD_BYTES, DROPPED_RECORD)
-                : new Entry(
-                        time,
-                        record.getExpiresAtMillis(),
-                        RECORD_OVERHEAD_BYTES + record.getValue().getLength(),
-                        record.getValue().parseMessage(JournalRecord.parser()));
+    /**
+     * Like {@link #visitEntries}, for a customer whose last change has {@code lastTime}. It first tries to follow the chain backward,
+     * because a scan sorts the customer's unsaved changes and opens each of its runs.
+     */
+    void visitRecentEntries(Digest digest, long afterTime, long lastTime, Predicate<Entry> visitor) {
+        Deque<Entry> entries = new ArrayDeque<>(MAX_LOOKUP_COUNT);
+        for (long time = lastTime;
+                time > afterTime;
+                time = entries.getFirst().record().getPreviousTime()) {
+            StoredRecord record =
+                    entries.size() < MAX_LOOKUP_COUNT ? store.getRecord(digest, SystemKeys.forJournal(time)) : null;
+            Entry entry = record == null
+                    ? null
+                    : decodeEntry(time, record.getExpiresAtMillis(), Slice.copyOf(record.getValue()));
+            if (entry == null || !entry.followsTime(time)) {
+                visitEntries(digest, afterTime, visitor);
+                return;
+            }
+            entries.addFirst(entry);
+        }
+        while (!entries.isEmpty() && visitor.test(entries.getFirst())) {
+            entries.removeFirst();
+        }
+    }
+
+    /** Only a deletion marker has an empty {@code value}. */
+    private static Entry decodeEntry(long time, long expiresAtMillis, Slice value) {
+        JournalRecord record = value.isEmpty() ? DROPPED_RECORD : value.parseMessage(JournalRecord.parser());
+        return new Entry(
+                time, value.isEmpty() ? 0 : expiresAtMillis, RECORD_OVERHEAD_BYTES + value.getLength(), record);
     }
 
     @Nullable
@@ -89,9 +117,15 @@ final class JournalReader {
         return entries.isEmpty() ? null : entries.getFirst();
     }
 
-    /** The result is empty only in a trial. */
-    ByteString readCustomerId(Digest digest) {
-        StoredRecord record = store.getRecord(digest, SystemKeys.CUSTOMER_ID);
-        return record == null ? ByteString.EMPTY : record.getValue();
+    /** The result is empty only in a trial. A snapshot visits every customer once, so it does not fill the cache. */
+    ByteString readCustomerId(Digest digest, boolean fillsCache) {
+        if (!fillsCache) {
+            StoredRecord record = store.getRecord(digest, SystemKeys.CUSTOMER_ID);
+            return record == null ? ByteString.EMPTY : record.getValue();
+        }
+        RecordView record = new RecordView();
+        return store.readRecord(digest.high(), digest.low(), customerIdKey, record)
+                ? record.getValue().toByteString()
+                : ByteString.EMPTY;
     }
 }

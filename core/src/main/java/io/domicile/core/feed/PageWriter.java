@@ -121,10 +121,10 @@ final class PageWriter {
 
     /** Follows the chain from {@code knownTime} to the end of the window or of the page, or to a break. */
     private void writeChanges(long knownTime) {
-        ByteString customerId = journal.readCustomerId(digest);
+        ByteString customerId = journal.readCustomerId(digest, /* fillsCache= */ true);
         window.setCustomerTime(knownTime);
         List<JournalReader.Entry> breaks = new ArrayList<>(1);
-        journal.visitEntries(digest, knownTime, entry -> {
+        journal.visitRecentEntries(digest, knownTime, header.getCommitTime(), entry -> {
             if (entry.followsTime(window.getCustomerTime()) && entry.time() > endTime) {
                 window.setCustomerTime(endTime);
                 return false;
@@ -193,7 +193,7 @@ final class PageWriter {
     private void writeSnapshotPage() {
         SnapshotPosition snapshot = window.getSnapshot();
         ChangeEvent.Builder event = createSnapshotEvent(snapshot.getTime(), snapshot.getVersion())
-                .setCustomerId(journal.readCustomerId(digest))
+                .setCustomerId(journal.readCustomerId(digest, /* fillsCache= */ false))
                 .setFirst(snapshot.getNextKey().isEmpty());
         RecordStore.ScannedSlice slice = customers
                 .getStore()

@@ -52,7 +52,7 @@ final class JournalWriter {
 
     private void encodeValue(HeaderView previous, ChangeView change) {
         long version = change.getHeader().getVersion();
-        valueWriter.writeVarint(JournalRecord.VERSION_FIELD_NUMBER, version);
+        valueWriter.writeOptionalVarint(JournalRecord.VERSION_FIELD_NUMBER, version);
         if (previous.getSequence() == 0 && !change.isClear()) {
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
         } else if (change.isClear()

@@ -4,6 +4,7 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Tick;
 
@@ -22,13 +23,16 @@ public final class TickProposer {
     private static final long INTERVAL_MILLIS = 100;
 
     private final LocalClock clock;
+    private final MedianClock medianClock;
     private final ShardHealth health;
     private final Partitions partitions;
     private long localRequestExpiryMillis;
     private long peerRequestExpiryMillis;
     private long lastIntervalNumber;
+    private long lastTickMillis;
 
-    public TickProposer(LocalClock clock, ShardHealth health, Partitions partitions) {
+    public TickProposer(LocalClock clock, MedianClock medianClock, ShardHealth health, Partitions partitions) {
+        this.medianClock = medianClock;
         this.clock = clock;
         this.health = health;
         this.partitions = partitions;
@@ -51,12 +55,15 @@ public final class TickProposer {
     /** Proposes the ticks of all groups together, so that they share one sync and one frame per peer. */
     public void proposeDueTicks() {
         long nowMillis = clock.getNowMillis();
+        // A closed time is that of the oldest of three ticks, so all leaders tick at the same wall time.
+        long intervalNumber = medianClock.getWallMillis() / INTERVAL_MILLIS;
         if (nowMillis >= Math.max(localRequestExpiryMillis, peerRequestExpiryMillis)
-                || nowMillis / INTERVAL_MILLIS == lastIntervalNumber
+                || (intervalNumber == lastIntervalNumber && nowMillis - lastTickMillis < 2 * INTERVAL_MILLIS)
                 || health.isBacklogged()) {
             return;
         }
-        lastIntervalNumber = nowMillis / INTERVAL_MILLIS;
+        lastIntervalNumber = intervalNumber;
+        lastTickMillis = nowMillis;
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> proposeTick(partition, group));
         }

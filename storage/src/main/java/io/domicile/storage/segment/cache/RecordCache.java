@@ -153,9 +153,15 @@ public final class RecordCache implements AutoCloseable {
         populationQueue.close();
     }
 
-    /** A system record is rarely read twice, and each write would have to look for its entry. */
+    /** Any system record but the id is rarely read twice, and each write would have to look for its entry. */
     public static boolean isCacheable(Slice key) {
-        return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX;
+        return key.isEmpty() || key.getByte(0) != RecordStore.SYSTEM_KEY_PREFIX || isCustomerId(key);
+    }
+
+    public static boolean isCustomerId(Slice key) {
+        return key.getLength() == 2
+                && key.getByte(0) == RecordStore.SYSTEM_KEY_PREFIX
+                && key.getByte(1) == RecordStore.CUSTOMER_ID_KIND;
     }
 
     private long findRecord(long digestHigh, long digestLow, Slice key, int keyHash) {

@@ -263,7 +263,10 @@ public final class RecordReader implements AutoCloseable {
     private boolean loadRecord(
             Customer customer, Slice key, int keyHash, KeyFilters.Result filtered, RecordView target) {
         missCount++;
-        recordMiss(customer);
+        // The feed also reads the ids of customers whose requests run elsewhere.
+        if (!RecordCache.isCustomerId(key)) {
+            recordMiss(customer);
+        }
         if (layers.readRecord(customer, key, filtered != KeyFilters.Result.UNCHANGED, target)) {
             // An empty value may stand for one that was not read.
             if (target.needsValue() || !target.getValue().isEmpty()) {
