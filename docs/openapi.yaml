@@ -958,10 +958,19 @@ components:
         mutations:
           type: array
           items: {$ref: "#/components/schemas/Mutation"}
+        transaction: {$ref: "#/components/schemas/FeedTransaction"}
         first: {type: boolean, description: This page of a snapshot replaces all that is known of the customer.}
         last: {type: boolean, description: This page ends the snapshot.}
         complete_time: {type: integer, format: int64, description: "With last: the changes up to this time supply the records that the snapshot omits."}
         destination_jurisdiction: {type: string, description: Of a departure. Absent for an erasure.}
+    FeedTransaction:
+      type: object
+      description: The transaction across customers to which a change belongs.
+      required: [id, part_count, decision_time]
+      properties:
+        id: {type: string}
+        part_count: {type: integer, description: The number of its changes.}
+        decision_time: {type: integer, format: int64, description: When all of them take effect.}
     Mutation:
       type: object
       required: [op, key, version]

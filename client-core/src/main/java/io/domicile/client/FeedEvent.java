@@ -26,9 +26,28 @@ public sealed interface FeedEvent {
      */
     record Mutation(Contents key, Optional<Contents> value, long version) {}
 
-    /** One committed write. */
-    record Change(Digest digest, String customerId, long version, long time, List<Mutation> mutations)
+    /**
+     * A transaction across customers.
+     *
+     * @param partCount the number of its changes
+     * @param decisionTime when all of them take effect
+     */
+    record Transaction(String id, int partCount, long decisionTime) {}
+
+    /** One committed write, or one part of a {@code transaction} across customers. */
+    record Change(
+            Digest digest,
+            String customerId,
+            long version,
+            long time,
+            List<Mutation> mutations,
+            Optional<Transaction> transaction)
             implements FeedEvent {
+        @Override
+        public long getEffectiveTime() {
+            return transaction.map(Transaction::decisionTime).orElse(time);
+        }
+
         /** Omits the id. */
         @Override
         public String toString() {

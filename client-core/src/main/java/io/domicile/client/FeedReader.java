@@ -7,13 +7,16 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.CommittedPart;
 import io.domicile.protocol.wire.CustomerChangePage;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.ReadCustomerChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionId;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -140,7 +143,16 @@ final class FeedReader implements FeedCollector.Sender {
                 event.getCustomerId().toStringUtf8(),
                 event.getVersion(),
                 event.getTime(),
-                decodeMutations(event));
+                decodeMutations(event),
+                event.hasCommittedPart() ? Optional.of(decodeTransaction(event.getCommittedPart())) : Optional.empty());
+    }
+
+    private static FeedEvent.Transaction decodeTransaction(CommittedPart part) {
+        TransactionId id = part.getTransactionId();
+        return new FeedEvent.Transaction(
+                HexFormat.of().toHexDigits(id.getStartTime()) + HexFormat.of().toHexDigits(id.getNonce()),
+                part.getPartCount(),
+                part.getDecisionTime());
     }
 
     private static List<FeedEvent.Mutation> decodeMutations(ChangeEvent event) {

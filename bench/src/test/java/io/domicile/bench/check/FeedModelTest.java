@@ -50,7 +50,8 @@ class FeedModelTest {
     }
 
     private void passChange(long version) {
-        model.checkEvent(0, new FeedEvent.Change(Digest.MIN, customer.getId(), version, 1, List.of()));
+        model.checkEvent(
+                0, new FeedEvent.Change(Digest.MIN, customer.getId(), version, 1, List.of(), Optional.empty()));
     }
 
     private void passSnapshot(int jurisdiction, long version) {

@@ -41,14 +41,14 @@ final class JournalReader {
         }
 
         ChangeEvent toEvent(Digest digest, ByteString customerId) {
-            return ChangeEvent.newBuilder()
+            ChangeEvent.Builder event = ChangeEvent.newBuilder()
                     .setDigestHigh(digest.high())
                     .setDigestLow(digest.low())
                     .setCustomerId(customerId)
                     .setVersion(record.getVersion())
                     .setTime(time)
-                    .addAllMutations(record.getMutationsList())
-                    .build();
+                    .addAllMutations(record.getMutationsList());
+            return (record.hasCommittedPart() ? event.setCommittedPart(record.getCommittedPart()) : event).build();
         }
     }
 

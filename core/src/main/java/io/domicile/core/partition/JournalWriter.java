@@ -63,9 +63,10 @@ final class JournalWriter {
         } else {
             valueWriter.writeFixed64(JournalRecord.PREVIOUS_TIME_FIELD_NUMBER, previous.getCommitTime());
             valueWriter.writeVarint(JournalRecord.VERSION_INCREASE_FIELD_NUMBER, version - previous.getVersion());
+            valueWriter.writeBytes(JournalRecord.COMMITTED_PART_FIELD_NUMBER, change.getEncodedCommittedPart());
             for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
                 if (!SystemKeys.isSystemKey(each.getKey())) {
-                    each.setMetadata(0, each.isDeleted(), 0);
+                    each.setMetadata(each.getVersion() == version ? 0 : each.getVersion(), each.isDeleted(), 0);
                     each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
                 }
             }

@@ -23,6 +23,8 @@ public final class ChangeView {
     private long lostChangeCount;
     private long sequenceOffset;
     private int journalRetentionSeconds;
+    private int committedPartOffset;
+    private int committedPartEndOffset;
     private int mutationsOffset;
     private int mutationsEndOffset;
     private boolean clear;
@@ -42,6 +44,8 @@ public final class ChangeView {
         lostChangeCount = 0;
         sequenceOffset = 0;
         journalRetentionSeconds = 0;
+        committedPartOffset = 0;
+        committedPartEndOffset = 0;
         clear = false;
         scrubbed = false;
         mutationsOffset = change.getEndOffset();
@@ -62,6 +66,12 @@ public final class ChangeView {
                 case (Change.SCRUBBED_FIELD_NUMBER << 3) | VARINT -> scrubbed = reader.readBool();
                 case (Change.JOURNAL_RETENTION_SECONDS_FIELD_NUMBER << 3) | VARINT ->
                     journalRetentionSeconds = (int) reader.readVarint();
+                case (Change.COMMITTED_PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    int outerLimit = reader.enterMessage();
+                    committedPartOffset = reader.getPosition();
+                    reader.exitMessage(outerLimit);
+                    committedPartEndOffset = reader.getPosition();
+                }
                 case (Change.LOST_CHANGE_COUNT_FIELD_NUMBER << 3) | VARINT -> lostChangeCount = reader.readVarint();
                 case (Change.SEQUENCE_OFFSET_FIELD_NUMBER << 3) | VARINT -> sequenceOffset = reader.readVarint();
                 default -> reader.skipField(tag);
@@ -112,6 +122,11 @@ public final class ChangeView {
 
     public int getJournalRetentionSeconds() {
         return journalRetentionSeconds;
+    }
+
+    /** Returns the encoded {@code CommittedPart}, which is empty unless the change belongs to a transaction across customers. */
+    public Slice getEncodedCommittedPart() {
+        return selectPart(committedPartOffset, committedPartEndOffset);
     }
 
     public long getLostChangeCount() {

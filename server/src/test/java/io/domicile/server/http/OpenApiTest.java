@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.FeedEvent;
 import io.domicile.client.Move;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
@@ -138,6 +139,7 @@ class OpenApiTest {
                 Map.entry("FeedPage", FeedEndpoints.PageJson.class),
                 Map.entry("CustomerChanges", FeedEndpoints.CustomerChangesJson.class),
                 Map.entry("FeedEvent", FeedEventJson.class),
+                Map.entry("FeedTransaction", FeedEvent.Transaction.class),
                 Map.entry("Mutation", FeedEventJson.MutationJson.class),
                 Map.entry("Move", MoveJson.class),
                 Map.entry("Receipt", ReceiptJson.class),

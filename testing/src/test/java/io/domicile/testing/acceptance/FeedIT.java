@@ -4,14 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.cli.transfer.Retries;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.Operation;
+import io.domicile.client.Part;
+import io.domicile.examples.transfer.Reconciler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +142,55 @@ class FeedIT {
                         .stdout())
                 .hasLineCount(2)
                 .endsWith(output);
+    }
+
+    @Test
+    void balancesAddUpAtEveryCutUnderLoadAndRegionLoss() {
+        try (DomicileClient app = CLUSTER.openClient("br-2");
+                DomicileClient reader = CLUSTER.openClient("br-1", "feed");
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            long expectedTotal =
+                    new Reconciler(reader.asBlocking()).readNextCut().totalBalance() + ACCOUNT_COUNT * INITIAL_BALANCE;
+            for (int index = 0; index < ACCOUNT_COUNT; index++) {
+                app.asBlocking().createCustomer("br:cut-" + index, "br-" + (1 + index % 3));
+                app.asBlocking().transact("br:cut-" + index, List.of(Operation.add("balance", INITIAL_BALANCE)));
+            }
+            AtomicLong paymentCount = new AtomicLong();
+            AtomicBoolean isStopped = new AtomicBoolean();
+            IntStream.range(0, 8)
+                    .forEach(seed -> executor.execute(() -> {
+                        for (SplittableRandom random = new SplittableRandom(seed); !isStopped.get(); ) {
+                            paymentCount.addAndGet(tryPayment(app, random) ? 1 : 0);
+                        }
+                    }));
+            try {
+                Reconciler reconciler = new Reconciler(reader.asBlocking());
+                for (int cutIndex = 0; cutIndex < 100; cutIndex++) {
+                    if (cutIndex == 50) {
+                        CLUSTER.runLocal("kill", "br-1");
+                    }
+                    Reconciler.Cut cut = Retries.sendRequest(reconciler::readNextCut);
+                    // Only the first snapshots are incomplete for a while.
+                    if (cut.inexactCount() == 0 || cutIndex >= 25) {
+                        assertThat(cut.totalBalance()).as("%s", cut).isEqualTo(expectedTotal);
+                    }
+                }
+            } finally {
+                isStopped.set(true);
+            }
+            assertThat(paymentCount).hasValueGreaterThan(100);
+        }
+    }
+
+    private static boolean tryPayment(DomicileClient client, SplittableRandom random) {
+        int payer = random.nextInt(ACCOUNT_COUNT);
+        int payee = (payer + random.nextInt(1, ACCOUNT_COUNT)) % ACCOUNT_COUNT;
+        long amount = random.nextLong(1, 100);
+        return client.transactAcross(List.of(
+                        Part.of("br:cut-" + payer, Operation.add("balance", -amount, 0)),
+                        Part.of("br:cut-" + payee, Operation.add("balance", amount))))
+                .handle((_, error) -> error == null)
+                .join();
     }
 
     /** The latency limits may fail on a busy machine, so only the checks of answers count. */

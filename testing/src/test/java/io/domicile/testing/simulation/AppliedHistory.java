@@ -2,8 +2,10 @@ package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.wire.CommittedPart;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /** Every state of the customers of one jurisdiction, from the changes that its replicas apply. It reads no journal record. */
 final class AppliedHistory {
@@ -25,9 +28,11 @@ final class AppliedHistory {
             CustomerHeader header,
             boolean isClear,
             int retentionSeconds,
+            CommittedPart part,
             List<StoredRecord> mutations,
             Map<ByteString, StoredRecord> records) {
-        static final State UNKNOWN = new State(CustomerHeader.getDefaultInstance(), false, 0, List.of(), Map.of());
+        static final State UNKNOWN = new State(
+                CustomerHeader.getDefaultInstance(), false, 0, CommittedPart.getDefaultInstance(), List.of(), Map.of());
     }
 
     private final Map<Digest, NavigableMap<Long, State>> statesByCustomer = new HashMap<>();
@@ -68,6 +73,7 @@ final class AppliedHistory {
                                 change.getHeader().toMessage(),
                                 change.isClear(),
                                 change.getJournalRetentionSeconds(),
+                                change.toMessage().getCommittedPart(),
                                 mutations,
                                 applyMutations(previous, mutations)));
     }
@@ -79,5 +85,26 @@ final class AppliedHistory {
 
     State getState(Digest digest, long time) {
         return getStates(digest).floorEntry(time).getValue();
+    }
+
+    /** Like {@link #getState}, with the part of any transaction that was decided by {@code time}. */
+    State getStateAtCut(Digest digest, long time) {
+        return getStates(digest).tailMap(time, false).values().stream()
+                .filter(state -> !state.mutations().isEmpty())
+                .findFirst()
+                .filter(state -> state.part().hasTransactionId() && state.part().getDecisionTime() <= time)
+                .orElse(getState(digest, time));
+    }
+
+    /** Sums the effects on a balance of the changes up to {@code time} that are no transfers, such as arrivals and departures. */
+    long sumOtherEffects(Digest digest, long time, ToLongFunction<Map<ByteString, StoredRecord>> balanceReader) {
+        long sum = 0;
+        long previousBalance = 0;
+        for (State state : getStates(digest).headMap(time, true).values()) {
+            long balance = Customers.isResident(state.header()) ? balanceReader.applyAsLong(state.records()) : 0;
+            sum += state.part().hasTransactionId() ? 0 : balance - previousBalance;
+            previousBalance = balance;
+        }
+        return sum;
     }
 }

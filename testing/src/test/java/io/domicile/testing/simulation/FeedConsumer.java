@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Reads one jurisdiction's feed into {@link FeedCopy}s. It pauses, ends pages early, discards some, and sends each request through
@@ -230,6 +232,17 @@ final class FeedConsumer implements FeedCollector.Sender {
     }
 
     private void checkCut(long time) {
+        if (!history.hasLostChanges() && copies.values().stream().allMatch(copy -> copy.isExactAt(time))) {
+            long[] amounts = copies.values().stream()
+                    .mapToLong(copy -> copy.computeTransferredAmount(time))
+                    .toArray();
+            cluster.environment.addCount(
+                    "feed_sums_verified", LongStream.of(amounts).anyMatch(amount -> amount != 0) ? 1 : 0);
+            require(
+                    LongStream.of(amounts).sum() == 0,
+                    Invariant.FEED,
+                    () -> "the transferred amounts " + Arrays.toString(amounts) + " do not add up to 0 at cut " + time);
+        }
         copies.values().forEach(copy -> copy.checkCut(time));
     }
 }

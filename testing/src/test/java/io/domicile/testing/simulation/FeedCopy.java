@@ -68,23 +68,40 @@ final class FeedCopy {
                 "has other records than the history at cut " + time);
     }
 
+    /** Returns how much transfers have added to the customer's wallet at a cut, according to the feed. */
+    long computeTransferredAmount(long time) {
+        return readBalance(findRecords(time)) - history.sumOtherEffects(customer.digest(), time, this::readBalance);
+    }
+
+    private long readBalance(Map<ByteString, StoredRecord> records) {
+        StoredRecord wallet = records == null ? null : records.get(TransferWorkload.getWalletKey(customer));
+        return wallet == null ? 0 : Long.parseLong(wallet.getValue().toStringUtf8());
+    }
+
     private void applyChange(ChangeEvent event, long resolvedTime) {
         environment.addCount("feed_changes", 1);
         List<StoredRecord> mutations = event.getMutationsList().stream()
-                .map(mutation ->
-                        mutation.toBuilder().setVersion(event.getVersion()).build())
+                .map(mutation -> mutation.toBuilder()
+                        .setVersion(mutation.getVersion() == 0 ? event.getVersion() : mutation.getVersion())
+                        .build())
                 .toList();
         Map<ByteString, StoredRecord> records = findRecords(Long.MAX_VALUE);
         requireFeed(records != null && completeTime != INCOMPLETE, "has a change without a whole snapshot");
         requireFeed(event.getTime() > eventTime, "has a repeated or reordered change at " + event.getTime());
-        requireFeed(event.getTime() > resolvedTime, "has a change before resolved time " + resolvedTime);
+        long effectiveTime = event.hasCommittedPart() ? event.getCommittedPart().getDecisionTime() : event.getTime();
+        requireFeed(
+                event.getCommittedPart()
+                        .equals(history.getState(customer.digest(), event.getTime())
+                                .part()),
+                "names another transaction");
+        requireFeed(effectiveTime > resolvedTime, "has a change before resolved time " + resolvedTime);
         List<List<StoredRecord>> expected = listStatesUpTo(event.getTime()).stream()
                 .filter(state -> state.isClear() || !state.mutations().isEmpty())
                 .map(AppliedHistory.State::mutations)
                 .toList();
         requireFeed(expected.equals(List.of(mutations)), "lacks or alters a change up to " + event.getTime());
         eventTime = event.getTime();
-        recordsByTime.put(eventTime, AppliedHistory.applyMutations(records, mutations));
+        recordsByTime.put(effectiveTime, AppliedHistory.applyMutations(records, mutations));
     }
 
     private void applySnapshot(ChangeEvent event) {
@@ -153,7 +170,7 @@ final class FeedCopy {
     }
 
     private Map<ByteString, StoredRecord> findExpectedRecords(long time) {
-        AppliedHistory.State state = history.getState(customer.digest(), time);
+        AppliedHistory.State state = history.getStateAtCut(customer.digest(), time);
         return Customers.isResident(state.header()) ? state.records() : null;
     }
 

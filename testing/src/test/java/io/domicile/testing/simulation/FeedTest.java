@@ -16,12 +16,16 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +86,32 @@ class FeedTest {
 
             script.waitUntil(() -> consumer.findDifference(script.customer, null) == null);
         });
+    }
+
+    /** Returns the name of the invariant that the test of a departure violates. */
+    static final class DepartureRunner implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            try {
+                new FeedTest().reportsDepartureInTheMiddleOfSnapshot();
+                return "";
+            } catch (InvariantViolation violation) {
+                return violation.getInvariant().name();
+            }
+        }
+    }
+
+    @Test
+    void findsKeyThatIsSentWithoutResidenceCheck(@TempDir Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        PlantedBug.Edit bug = new PlantedBug.Edit(
+                "protocol.Requests",
+                "!request.getReadChanges().getWindow().getSnapshot().getNextKey().isEmpty()",
+                "false");
+
+        assertThat(MutatedProduct.createRunner(DepartureRunner.class, List.of(bug), workDirectory)
+                        .apply(0))
+                .isEqualTo("RESIDENCY");
     }
 
     @Test

@@ -272,11 +272,11 @@ enum PlantedBug {
             Invariant.FEED),
     RECENT_CHANGES_SPAN_RESTART(
             "core.partition.RecentChanges", "group.coveredTime > fromTime", "false", Invariant.FEED),
-    FEED_KEY_WITHOUT_RESIDENCE(
-            "protocol.Requests",
-            "!request.getReadChanges().getWindow().getSnapshot().getNextKey().isEmpty()",
-            "false",
-            Invariant.RESIDENCY),
+    CUT_IGNORES_INTENTS(
+            "core.feed.FeedService",
+            "setResolvedTime(frontier.resolvedTime())",
+            "setResolvedTime(frontier.closedTime())",
+            Invariant.FEED),
     RESTORES_MIXED(
             "core.request.RestoreCommand",
             "placement.getEpoch() != part.getPreviousEpoch()",

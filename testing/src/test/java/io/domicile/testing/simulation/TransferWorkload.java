@@ -258,7 +258,7 @@ final class TransferWorkload {
         return cluster.monitor.getTracker(customer).getOwner();
     }
 
-    private static ByteString getWalletKey(Customer customer) {
+    static ByteString getWalletKey(Customer customer) {
         return ByteString.copyFromUtf8("account/wallet" + Markers.createContentsMarker(customer.index()));
     }
 }
