@@ -1,5 +1,6 @@
 package io.domicile.core;
 
+import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -129,6 +130,11 @@ public final class Shard {
             components.borderInbox.receive(
                     RelayedBorderMessage.newBuilder().setMessage(message).build());
         }
+    }
+
+    /** Lets the shards of a node share their highest hybrid time: {@code nodeTime} adds a time, and returns the maximum. */
+    public void setNodeTime(LongUnaryOperator nodeTime) {
+        components.tickProposer.setNodeTime(nodeTime);
     }
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */

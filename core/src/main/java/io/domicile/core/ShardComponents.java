@@ -152,7 +152,7 @@ final class ShardComponents {
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
-        tickProposer = new TickProposer(clock, hybridClock.getMedianClock(), health, partitions);
+        tickProposer = new TickProposer(clock, hybridClock, health, partitions);
         markerRetention = new MarkerRetention(clock, store, partitions);
         logRetention = new LogRetention(localShard, settings, clock, counters, scheduler, log, store, partitions);
         backlogReader = new BacklogReader(settings, clock, counters, loopScheduler, log);

@@ -53,6 +53,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -266,6 +267,7 @@ public final class DomicileServer implements AutoCloseable {
                 new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
         logs.startRecovery(directory, setup.diskDecorator, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
+        AtomicLong nodeTime = new AtomicLong();
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(
@@ -278,7 +280,7 @@ public final class DomicileServer implements AutoCloseable {
                     leases);
             opening.add(CompletableFuture.supplyAsync(
                     () -> new ShardRunner(
-                            setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
+                            setup, directory, logs, holder.getTopology(), links, auditor, metrics, nodeTime, idSample),
                     links.loop()));
         }
         CompletionException failure = null;

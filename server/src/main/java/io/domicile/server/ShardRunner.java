@@ -37,6 +37,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,6 +95,7 @@ final class ShardRunner implements ShardInput {
             LinkContext links,
             RequestAuditor auditor,
             NodeMetrics metrics,
+            AtomicLong nodeTime,
             @Nullable CustomerIdSample idSample) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
@@ -141,6 +143,7 @@ final class ShardRunner implements ShardInput {
             if (idSample != null) {
                 idSample.addStoredCustomers(storage.store());
             }
+            shard.setNodeTime(time -> nodeTime.accumulateAndGet(time, Math::max));
             if (directory.isUnverified()) {
                 shard.markUnverified();
             }

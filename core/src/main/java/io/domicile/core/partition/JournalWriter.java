@@ -7,7 +7,6 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.wire.JournalKind;
 import io.domicile.protocol.wire.JournalRecord;
-import io.domicile.protocol.wire.Work;
 import java.nio.ByteBuffer;
 
 /**
@@ -55,9 +54,7 @@ final class JournalWriter {
         valueWriter.writeOptionalVarint(JournalRecord.VERSION_FIELD_NUMBER, version);
         if (previous.getSequence() == 0 && !change.isClear()) {
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
-        } else if (change.isClear()
-                || !Customers.isServed(previous.getPlacement())
-                || resolvesOlderVersion(previous, change)) {
+        } else if (change.isClear() || !Customers.isServed(previous.getPlacement())) {
             // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
         } else {
@@ -71,12 +68,5 @@ final class JournalWriter {
                 }
             }
         }
-    }
-
-    /** An intent keeps its version through a recovery, but the mutations of an event have that of the header. */
-    private static boolean resolvesOlderVersion(HeaderView previous, ChangeView change) {
-        Work work = previous.getWork();
-        RecordView first = work != null && work.hasIntent() ? change.readFirstMutation() : null;
-        return first != null && first.getVersion() <= previous.getVersion();
     }
 }

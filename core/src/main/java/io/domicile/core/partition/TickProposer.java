@@ -1,10 +1,11 @@
 package io.domicile.core.partition;
 
+import java.util.function.LongUnaryOperator;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
-import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Tick;
 
@@ -23,19 +24,25 @@ public final class TickProposer {
     private static final long INTERVAL_MILLIS = 100;
 
     private final LocalClock clock;
-    private final MedianClock medianClock;
+    private final HybridClock hybridClock;
     private final ShardHealth health;
     private final Partitions partitions;
     private long localRequestExpiryMillis;
     private long peerRequestExpiryMillis;
     private long lastIntervalNumber;
     private long lastTickMillis;
+    private LongUnaryOperator nodeTime = LongUnaryOperator.identity();
 
-    public TickProposer(LocalClock clock, MedianClock medianClock, ShardHealth health, Partitions partitions) {
-        this.medianClock = medianClock;
+    public TickProposer(LocalClock clock, HybridClock hybridClock, ShardHealth health, Partitions partitions) {
+        this.hybridClock = hybridClock;
         this.clock = clock;
         this.health = health;
         this.partitions = partitions;
+    }
+
+    /** {@code newNodeTime} takes this shard's hybrid time, and returns the highest that any shard of the node has passed to it. */
+    public void setNodeTime(LongUnaryOperator newNodeTime) {
+        nodeTime = newNodeTime;
     }
 
     /** Makes the leaders of all this shard's partitions log ticks. */
@@ -56,7 +63,7 @@ public final class TickProposer {
     public void proposeDueTicks() {
         long nowMillis = clock.getNowMillis();
         // A closed time is that of the oldest of three ticks, so all leaders tick at the same wall time.
-        long intervalNumber = medianClock.getWallMillis() / INTERVAL_MILLIS;
+        long intervalNumber = hybridClock.getMedianClock().getWallMillis() / INTERVAL_MILLIS;
         if (nowMillis >= Math.max(localRequestExpiryMillis, peerRequestExpiryMillis)
                 || (intervalNumber == lastIntervalNumber && nowMillis - lastTickMillis < 2 * INTERVAL_MILLIS)
                 || health.isBacklogged()) {
@@ -64,6 +71,9 @@ public final class TickProposer {
         }
         lastIntervalNumber = intervalNumber;
         lastTickMillis = nowMillis;
+        // A cut has the lowest time of all shards, so it would lack the changes of one whose counter is ahead of the
+        // wall clocks.
+        hybridClock.observeTime(nodeTime.applyAsLong(hybridClock.getHighestTime()));
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> proposeTick(partition, group));
         }

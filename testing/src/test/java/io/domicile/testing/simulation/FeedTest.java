@@ -105,9 +105,9 @@ class FeedTest {
     void findsKeyThatIsSentWithoutResidenceCheck(@TempDir Path workDirectory)
             throws IOException, ReflectiveOperationException {
         PlantedBug.Edit bug = new PlantedBug.Edit(
-                "protocol.Requests",
-                "!request.getReadChanges().getWindow().getSnapshot().getNextKey().isEmpty()",
-                "false");
+                "client.internal.Call",
+                "= request.needsResidence()",
+                "= request.needsResidence() && !request.toMessage().hasReadChanges()");
 
         assertThat(MutatedProduct.createRunner(DepartureRunner.class, List.of(bug), workDirectory)
                         .apply(0))
