@@ -1,0 +1,30 @@
+# Change feed
+
+## Decisions
+
+| Question | Choice | Rejected by reasoning |
+|---|---|---|
+| Cursor | One time per partition, and one open window | One window for a range: a shard with a fast clock would delay events. |
+| Journal key | `0xFF 'a'` and the time | `0xFF 'j'`: a restore's descending salvage would pass the whole journal. |
+| Moves | They omit the journal. | Copying it: the destination sends a snapshot anyway. |
+| Key in a snapshot's position | Sent only after a residence check | A session on the shard, which erasure would have to find |
+
+Seed 9 found a cut from before another partition's first window, which omitted a departed customer. A cursor now has a start time.
+
+## Measurements
+
+One run each on a shared machine: three nodes of one shard, the streams of `bank` at 60,000 operations/s, 30,000 customers, one consumer.
+Samples are those of the reader in a 22 s profile at 1 ms. The runs were not alternated.
+
+| Version | Samples | Lag p50, p99 |
+|---|---|---|
+| A scan per customer | 2,605 | 125, 214 ms |
+| Key lookups, and ticks aligned by wall time | 2,509 | 128, 241 ms |
+| Also cached ids, and windows of at least 50 ms | 1,625 | 112, 179 ms |
+
+Key lookups alone gained nothing, because the lookup of the id then sorted the unsaved changes. No run had the feed disabled, so its cost in CPU time and device bytes is unknown.
+
+## Open fault
+
+Cuts wait for the partition with the lowest time. In seed 143, two partitions on disjoint nodes have median clocks 8,147 s apart, so no first cut arrives.
+Sharing the time between a node's shards does not reach that case. The highest time must travel between all nodes, perhaps through the catalog.
