@@ -1,6 +1,5 @@
 package io.domicile.core;
 
-import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +26,7 @@ import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.storage.schedule.BackgroundWork;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

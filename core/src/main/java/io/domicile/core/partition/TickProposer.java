@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import java.util.function.LongUnaryOperator;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.HybridClock;
@@ -8,6 +7,7 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Tick;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Logs a tick in every group that a shard leads, so that the replicas' {@link ClosedTimes} advance. It does so only while this
