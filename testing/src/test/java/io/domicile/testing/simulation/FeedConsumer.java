@@ -59,6 +59,8 @@ final class FeedConsumer implements FeedCollector.Sender {
     private Failure lastFailure;
     private int outdatedIncarnation = -1;
     private boolean isPaused;
+    private boolean endsPagesInSnapshots;
+    private FeedCollector collector;
 
     FeedConsumer(
             Cluster cluster,
@@ -106,7 +108,7 @@ final class FeedConsumer implements FeedCollector.Sender {
                     FeedCollector.openFeed(topology, this, startsWithSnapshot, 1),
                     cursors -> startFeed(cursors.getFirst()));
         } else {
-            FeedCollector collector = new FeedCollector(topology, this, cursor);
+            collector = new FeedCollector(topology, this, cursor);
             events.scheduleMillis(drawLogUniform(random, 1, (int) FeedCollector.POLL_MILLIS), collector::expirePage);
             awaitResult(collector.collectPage(), page -> {
                 if (!isPaused && !drawChance(random, DISCARD_PROBABILITY)) {
@@ -114,6 +116,11 @@ final class FeedConsumer implements FeedCollector.Sender {
                 }
             });
         }
+    }
+
+    /** Makes each page end at the first request that continues a snapshot. */
+    void endPagesInSnapshots() {
+        endsPagesInSnapshots = true;
     }
 
     void setPaused(boolean paused) {
@@ -145,6 +152,9 @@ final class FeedConsumer implements FeedCollector.Sender {
     @Override
     public CompletableFuture<Response> sendRequest(Request.Builder request) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
+        if (endsPagesInSnapshots && request.getReadChanges().getWindow().hasSnapshot()) {
+            events.scheduleMillis(0, collector::expirePage);
+        }
         request.setIssuer(Scenario.JURISDICTIONS.get(jurisdiction));
         drawElement(random, cluster.listClients(jurisdiction)).submit(request.build(), null, response -> {
             if (response.hasFailure()) {

@@ -77,6 +77,7 @@ class FeedTest {
         runWithConsumer(900, (script, _) -> {
             IntStream.range(0, 60).forEach(index -> script.write(EU, "key" + index, "v".repeat(400)));
             FeedConsumer consumer = startConsumer(script);
+            consumer.endPagesInSnapshots();
             script.waitUntil(() -> consumer.findCursor() != null
                     && consumer.findCursor().getWindow().hasSnapshot());
             consumer.setPaused(true);
