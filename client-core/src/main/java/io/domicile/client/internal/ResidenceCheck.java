@@ -7,8 +7,8 @@ import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 
 /**
- * A call that is never sent. It completes as soon as its customer's residence is confirmed, which usually needs no probe.
- * The response then has only the highest incarnation that the core has seen.
+ * A call that is never sent. It completes once a replica has confirmed that its customer exists and resides here. A filter
+ * cannot, because it also confirms unused ids. The response has only the highest incarnation that the core has seen.
  */
 final class ResidenceCheck extends StepCall {
     IntSupplier incarnationSource = () -> 0;

@@ -50,8 +50,9 @@ final class ResidenceChecker {
             }
         }
         // A probe finds the home of a large request for less than a redirect would cost.
-        boolean mayUseFilter =
-                call.needsResidence && (call.home != Call.NONE || call.getRequestBytes() < Link.LARGE_REQUEST_BYTES);
+        boolean mayUseFilter = call.needsResidence
+                && !(call instanceof ResidenceCheck)
+                && (call.home != Call.NONE || call.getRequestBytes() < Link.LARGE_REQUEST_BYTES);
         call.isConfirmedByFilter = mayUseFilter && filters.tryConfirm(call, nowNanos);
         if (call.isConfirmedByFilter && call.home == Call.NONE) {
             call.home = links.getClientRegion();

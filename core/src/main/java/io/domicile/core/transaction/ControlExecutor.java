@@ -226,6 +226,11 @@ public final class ControlExecutor {
                 return true;
             }
         }
+        if (customer.getHeader().getSequence() == 0
+                && links.isFromEarlierIncarnation(inquiry.getId().getIncarnation())) {
+            // The recovery has lost the creation, and refuses the decide. A fence would mark the id as used.
+            return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
+        }
         // The ballot of the transaction is at most the time of this prepare.
         long fenceBallot = Math.max(work.getFenceBallot(), inquiry.getPrepareTime());
         Works.raiseCommitTime(header, fenceBallot);

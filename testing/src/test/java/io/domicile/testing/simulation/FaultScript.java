@@ -116,6 +116,14 @@ final class FaultScript {
 
     /** Like {@link #run}, with {@link #neighbors} that are at home in {@code eu-1} too. */
     static void runWithNeighbors(int neighborCount, ShardSettings settings, Consumer<FaultScript> steps) {
+        runWithOnlyNeighbors(neighborCount, settings, script -> {
+            script.initializeCustomer();
+            steps.accept(script);
+        });
+    }
+
+    /** Like {@link #runWithNeighbors}, but {@link #customer} does not exist yet. */
+    static void runWithOnlyNeighbors(int neighborCount, ShardSettings settings, Consumer<FaultScript> steps) {
         runScript(
                 new FaultScript(
                         ScaleSimulation.createTopology(1, PARTITION_COUNT), settings, List.of(EU), neighborCount),
@@ -128,9 +136,7 @@ final class FaultScript {
                                         .hasPlacement())
                                 .isTrue();
                     }
-                    assertThat(script.call(EU, script.createCustomer(0)).hasPlacement())
-                            .isTrue();
-                    script.write(EU, "key", "old");
+
                     steps.accept(script);
                 });
     }

@@ -2,12 +2,15 @@ package io.domicile.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -47,5 +50,30 @@ class TransactionRaceTest {
         assertThat(MutatedProduct.createRunner(RaceRunner.class, List.of(bug), workDirectory)
                         .apply(race.ordinal()))
                 .isNotEmpty();
+    }
+
+    /** The client's filter confirms every unused id. An inquiry would then store a fence, and so mark the id as used. */
+    @Test
+    void keepsIdOfMissingDeciderUnused() {
+        TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
+            FaultScript script = transfers.script;
+
+            // A client fetches a filter at a probe, once it has a lease.
+            for (int count = 0; count < 10; count++) {
+                transfers.pay(10, "");
+                script.runForMillis(300);
+            }
+            assertThat(script.sumCounters(FaultScript.EU, "residence_filters_sent"))
+                    .isPositive();
+            transfers.holdSteps(TransferScript.DECIDE);
+            var payment = TransferScript.startPayment(transfers.coordinator, transfers.payer, transfers.payee, 10, "");
+            script.runForMillis(2_000);
+            transfers.releaseSteps();
+
+            assertThat(transfers.await(payment).failure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+            script.initializeCustomer();
+            transfers.assertPaid(0);
+        });
     }
 }

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionAuditor.PartialTransaction;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.Decide;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
@@ -116,6 +117,29 @@ class TransactionRecoveryTest {
                             .getDetail())
                     .contains("recovery");
             transfers.assertPaid(5);
+        });
+    }
+
+    @Test
+    void keepsIdUnusedIfCreationOfDeciderIsLost() {
+        TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
+            FaultScript script = transfers.script;
+            // The payer's home is eu-1, and only the log of eu-2 has the payee.
+            int payeeHome = 1;
+            assertThat(transfers.payee.digest().getInitialHome()).isEqualTo(payeeHome);
+            cutSurvivorFrom(script, payeeHome);
+            assertThat(script.call(EU, script.createCustomer(payeeHome)).hasPlacement())
+                    .isTrue();
+            transfers.setAgentsPaused(true);
+            transfers.payUntil(TransferScript.DECIDE, "");
+            transfers.coordinator.kill();
+            recoverFromSurvivor(script);
+            transfers.setAgentsPaused(false);
+
+            assertThat(transfers.readBalance(transfers.payer)).isEqualTo(TransferScript.INITIAL_BALANCE);
+            assertThat(script.sumCounters(EU, "transaction_inquiries")).isPositive();
+            assertThat(script.call(EU, script.createCustomer(0)).getFailure().getDetail())
+                    .isEmpty();
         });
     }
 

@@ -49,7 +49,14 @@ final class TransferScript {
     }
 
     static void run(ShardSettings settings, Consumer<TransferScript> steps) {
-        FaultScript.runWithNeighbors(2, settings, script -> {
+        runWithoutPayee(settings, transfers -> {
+            transfers.script.initializeCustomer();
+            steps.accept(transfers);
+        });
+    }
+
+    static void runWithoutPayee(ShardSettings settings, Consumer<TransferScript> steps) {
+        FaultScript.runWithOnlyNeighbors(2, settings, script -> {
             script.neighbors.forEach(neighbor -> script.recorder.recordAssumedCall(
                     neighbor,
                     Request.newBuilder().setCreateCustomer(CreateCustomer.getDefaultInstance()),
@@ -83,6 +90,10 @@ final class TransferScript {
         script.waitUntil(() -> !heldSteps.isEmpty());
         holdFilter = _ -> false;
         return outcome;
+    }
+
+    void holdSteps(Predicate<Request> filter) {
+        holdFilter = filter;
     }
 
     void releaseSteps() {
