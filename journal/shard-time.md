@@ -32,8 +32,8 @@ own routine, and `LoopUnrollLimit=0` then leaves a loop of single bytes. The row
 writes, and heartbeats took 3% of its loop. The commit of an entry that is proposed after the request's arrival proves the same.
 If the group's proposals end first, the request falls back to a round. Of 16 simulator seeds, one reached this path, 136 times. It has no planted bug.
 
-**Streaks.** Customers that share one of up to 65,536 slots are counted one after the other, so a home can follow its traffic later than after 30 s.
-The former map evicted at 50,000 streaks, and rehashed in one step.
+**Streaks.** The flat table (`8cc851d3`) counted customers that share a slot one after the other, so a home could follow its traffic later than after 30 s.
+It was taken out for that reason. The exact map is back, in 64 stripes of 1,000 streaks, so that no step rehashes all of it.
 
 ## What failed
 

@@ -36,6 +36,7 @@ class CommandValidationTest extends ClusterFixture {
             "get_topology",
             "renew_lease",
             "renew_leases",
+            "get_non_residents",
             "transaction_control");
 
     @BeforeEach

@@ -19,7 +19,7 @@ final class ResidenceLease {
     private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(800);
 
     private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-    private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(30_000);
+    private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
 
     private final CustomerCache cache;
     private final Consumer<PlacementChange> departureListener;

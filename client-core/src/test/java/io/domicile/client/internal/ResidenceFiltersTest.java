@@ -128,9 +128,10 @@ class ResidenceFiltersTest {
                 .allMatch(attempt -> attempt.request().hasRenewLeases());
 
         cluster.collectedAgeMillis = Limits.RESIDENCE_WINDOW_MILLIS;
-        cluster.advanceMillis(5_000);
-
-        assertThat(countProbesOfNewCustomer()).isZero();
+        for (int second = 0; second <= 5; second++) {
+            assertThat(countProbesOfNewCustomer()).isZero();
+            cluster.advanceMillis(1_000);
+        }
     }
 
     @Test

@@ -7,55 +7,58 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Placement;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
  * starts the count again, so a customer who is used from two regions stays. Only a leader in the home region counts, so
  * the traffic of a dead region moves nobody. Nor does it count while its region takes its groups back, because the
  * region's applications return only once it is ready.
- *
- * <p>A <em>streak</em> is one word: from its highest bits on, a tag of the customer and the leader's term, the region, the number
- * of requests, and the time of the first. Customers that share a slot are counted one after the other. Equal tags can only
- * misplace a home.
  */
 final class HomeAdvisor {
     private static final int MIN_REQUESTS = 8;
-    private static final int MIN_SLOT_COUNT = 1 << 10;
-    private static final int MAX_SLOT_COUNT = 1 << 16;
-    private static final int CHECKPOINT_BYTES_PER_SLOT = 256;
-    /** Another customer may take the slot of a streak with fewer requests per time to follow. */
-    private static final int MIN_REQUEST_RATE = 2;
+    private static final int STRIPE_COUNT = 64;
 
-    private static final int COUNT_SHIFT = 34;
-    private static final int REGION_SHIFT = COUNT_SHIFT + 4;
-    private static final int TAG_SHIFT = REGION_SHIFT + 2;
-    private static final long TIME_MASK = (1L << COUNT_SHIFT) - 1;
-    private static final long COUNT_MASK = (1L << (REGION_SHIFT - COUNT_SHIFT)) - 1;
-    private static final long NO_STREAK = 0;
+    /** Bounds the rehashing in one step. The least recently extended streak of a full stripe is evicted. */
+    private static final int MAX_STREAKS_PER_STRIPE = 1_000;
+
+    private static final class Streak {
+        final long term;
+        final long failbackTickCount;
+        final int region;
+        final long startMillis;
+        int requestCount;
+
+        Streak(long term, long failbackTickCount, int region, long startMillis) {
+            this.term = term;
+            this.failbackTickCount = failbackTickCount;
+            this.region = region;
+            this.startMillis = startMillis;
+        }
+    }
 
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
-    private final long[] streaks;
     private boolean isFailingBack;
-    /** A part of every tag, so that its increment ends all streaks. */
+
+    /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
+    private final List<Long2ObjectLinkedOpenHashMap<Streak>> stripes = Stream.generate(
+            () -> new Long2ObjectLinkedOpenHashMap<Streak>()).limit(STRIPE_COUNT).toList();
+
+    /** Its increment ends all streaks. */
     private long failbackTickCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchStreaks}. */
     @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
+    private boolean prefetchSink;
 
     HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
-        streaks = new long
-                [Math.clamp(
-                        Long.highestOneBit(settings.checkpointBytes() / CHECKPOINT_BYTES_PER_SLOT),
-                        MIN_SLOT_COUNT,
-                        MAX_SLOT_COUNT)];
     }
 
     void setFailingBack(boolean failingBack) {
@@ -65,61 +68,41 @@ final class HomeAdvisor {
 
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
-        long sum = 0;
         for (int index = 0; index < batch.size(); index++) {
-            sum += streaks[getSlot(batch.get(index).getDigestLow())];
+            long digestLow = batch.get(index).getDigestLow();
+ prefetchSink ^= getStripe(digestLow).containsKey(digestLow);
         }
-        prefetchSink = sum;
     }
 
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
-        int slot = getSlot(customer.getDigestLow());
-        if (clientRegion != placement.getHome()
-                && !isFailingBack
-                && localShard.getRegion() == placement.getHome()
-                && !placement.getPinned()) {
-            return extendStreak(customer, slot, clientRegion);
+        Long2ObjectLinkedOpenHashMap<Streak> streaks = getStripe(customer.getDigestLow());
+        Streak streak = streaks.remove(customer.getDigestLow());
+        if (isFailingBack
+                || clientRegion == placement.getHome()
+                || localShard.getRegion() != placement.getHome()
+                || placement.getPinned()) {
+            return false;
         }
-        if (streaks[slot] != NO_STREAK && streaks[slot] >>> TAG_SHIFT == computeTag(customer)) {
-            streaks[slot] = NO_STREAK;
+        long nowMillis = clock.getRecentMillis();
+ long term = customer.getLeader().getTerm();
+        if (streak == null || streak.region != clientRegion || streak.term != term || streak.failbackTickCount != failbackTickCount) {
+            streak = new Streak(term, failbackTickCount, clientRegion, nowMillis);
+        }
+        if (++streak.requestCount >= MIN_REQUESTS
+                && nowMillis - streak.startMillis >= settings.homeFollowMillis()
+                && Moves.findUndecided(placement) == null) {
+            return true;
+        }
+        streaks.put(customer.getDigestLow(), streak);
+        if (streaks.size() > MAX_STREAKS_PER_STRIPE) {
+            streaks.removeFirst();
         }
         return false;
     }
 
-    private boolean extendStreak(OwnedCustomer customer, int slot, int clientRegion) {
-
-        long nowMillis = clock.getRecentMillis();
-        long newStreak =
-                (computeTag(customer) << TAG_SHIFT) | ((long) clientRegion << REGION_SHIFT) | (nowMillis & TIME_MASK);
-        long streak = streaks[slot];
-        if ((streak ^ newStreak) >>> TAG_SHIFT != 0
-                && ((nowMillis - streak) & TIME_MASK) * MIN_REQUEST_RATE
-                        < getRequestCount(streak) * settings.homeFollowMillis()) {
-            return false;
-        }
-        if (streak == NO_STREAK || (streak ^ newStreak) >>> REGION_SHIFT != 0) {
-            streak = newStreak;
-        }
-        boolean hasEnoughRequests = getRequestCount(streak) + 1 == MIN_REQUESTS;
-        boolean follows = hasEnoughRequests
-                && ((nowMillis - streak) & TIME_MASK) >= settings.homeFollowMillis()
-                && Moves.findUndecided(customer.getPlacement()) == null;
-        streaks[slot] = follows ? NO_STREAK : streak + (hasEnoughRequests ? 0 : 1L << COUNT_SHIFT);
-        return follows;
-    }
-
-    private static long getRequestCount(long streak) {
-        return (streak >>> COUNT_SHIFT) & COUNT_MASK;
-    }
-
-    private long computeTag(OwnedCustomer customer) {
-        return HashCommon.mix(customer.getDigestLow() + customer.getLeader().getTerm() + failbackTickCount)
-                >>> TAG_SHIFT;
-    }
-
-    private int getSlot(long digestLow) {
-        return (int) digestLow & (streaks.length - 1);
+    private Long2ObjectLinkedOpenHashMap<Streak> getStripe(long digestLow) {
+        return stripes.get((int) digestLow & (STRIPE_COUNT - 1));
     }
 }

@@ -203,7 +203,6 @@ public final class RequestHandler {
 
     /** Drops the state of finished requests. It refers to their partitions, whose logs hold contents. */
     public void discardRequestState() {
-
         reusableTask = new ClientTask();
     }
 

@@ -29,7 +29,7 @@ public final class LeaseCollector {
     /** The interval at which the host calls {@link #pollShards}. */
     public static final long POLL_INTERVAL_MILLIS = 200;
 
-    private static final int MAX_UNUSED_POLL_COUNT = 25;
+    private static final int MAX_UNUSED_POLL_COUNT = 8;
     private static final int MIRROR_CAPACITY = 1_024;
     private static final int MAX_CHANGES_PER_RESPONSE = 8_192;
 

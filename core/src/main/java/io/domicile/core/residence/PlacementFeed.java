@@ -12,12 +12,17 @@ import io.domicile.protocol.wire.PlacementChange;
 final class PlacementFeed {
     private static final int DEPARTED = -1;
 
-    private final int capacity;
+    private static final int CHUNK_CAPACITY = 256;
 
-    // One step can create the feeds of all partitions, so the first change allocates the arrays.
-    private long[] digestHighs = {};
-    private long[] digestLows = {};
-    private byte[] homes = {};
+    /** A part of the ring of changes. It is allocated by its first change, which bounds the work of a step. */
+    private static final class Chunk {
+        final long[] digestHighs = new long[CHUNK_CAPACITY];
+        final long[] digestLows = new long[CHUNK_CAPACITY];
+        final byte[] homes = new byte[CHUNK_CAPACITY];
+    }
+
+    private final int capacity;
+    private final Chunk[] chunks;
 
     private long feedId;
     private long firstChangeNumber;
@@ -25,6 +30,7 @@ final class PlacementFeed {
 
     PlacementFeed(int capacity) {
         this.capacity = capacity;
+ chunks = new Chunk[Math.ceilDiv(capacity, CHUNK_CAPACITY)];
     }
 
     /** Continues at another position. Every earlier one is then followed by a gap. */
@@ -46,15 +52,15 @@ final class PlacementFeed {
     }
 
     void addRehome(Digest digest, int home) {
-        if (homes.length == 0) {
-            digestHighs = new long[capacity];
-            digestLows = new long[capacity];
-            homes = new byte[capacity];
-        }
         int index = (int) (changeCount++ % capacity);
-        digestHighs[index] = digest.high();
-        digestLows[index] = digest.low();
-        homes[index] = (byte) home;
+        if (chunks[index / CHUNK_CAPACITY] == null) {
+            chunks[index / CHUNK_CAPACITY] = new Chunk();
+        }
+        Chunk chunk = chunks[index / CHUNK_CAPACITY];
+        int offset = index % CHUNK_CAPACITY;
+        chunk.digestHighs[offset] = digest.high();
+        chunk.digestLows[offset] = digest.low();
+        chunk.homes[offset] = (byte) home;
     }
 
     void addChange(PlacementChange change) {
@@ -74,10 +80,12 @@ final class PlacementFeed {
         }
         for (long number = knownCount; number < changeCount; number++) {
             int index = (int) (number % capacity);
+            Chunk chunk = chunks[index / CHUNK_CAPACITY];
+            int offset = index % CHUNK_CAPACITY;
             PlacementChange.Builder change = PlacementChange.newBuilder()
-                    .setDigestHigh(digestHighs[index])
-                    .setDigestLow(digestLows[index]);
-            renewal.addChanges(homes[index] == DEPARTED ? change : change.setHome(homes[index]));
+                    .setDigestHigh(chunk.digestHighs[offset])
+                    .setDigestLow(chunk.digestLows[offset]);
+            renewal.addChanges(chunk.homes[offset] == DEPARTED ? change : change.setHome(chunk.homes[offset]));
         }
         return renewal.setContinuous(true);
     }
