@@ -34,9 +34,6 @@ final class Measurement {
     /** After the last region is back, the wait for moves ends once none has finished for this long. */
     private static final long MOVE_PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    /** For the collector and the compiler, while the workers spin. */
-    private static final int SPARE_CORE_COUNT = 2;
-
     private final BenchCluster cluster;
     private final RunContext context;
     private final RunClock clock;
@@ -156,7 +153,8 @@ final class Measurement {
         List<Path> dataDirectories =
                 cluster.listLocalNodes().stream().map(LocalNode::dataDirectory).toList();
         int coreCount = Runtime.getRuntime().availableProcessors();
-        boolean hasSpareCores = coreCount >= workers.size() + SPARE_CORE_COUNT && cluster.hasSeparateCores();
+        boolean hasSpareCores =
+                coreCount >= workers.size() + ThreadLayout.SPARE_CORE_COUNT && cluster.hasSeparateCores();
         StealMonitor steal = new StealMonitor();
         reportedNanos = clock.getNanos();
         for (long endNanos : new long[] {0, RunClock.toNanos(workload.durationSeconds())}) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +22,12 @@ final class ThreadLayout {
 
     /** A thread keeps up with this at half of its speed. Each further pool adds a socket to every cycle of a shard. */
     private static final int MAX_RATE_PER_POOL = 85_000;
+
+    /** A pool above this rate is divided while a core is unused, since its thread works off a delay slowly. */
+    private static final int PREFERRED_RATE_PER_POOL = 50_000;
+
+    /** For the collector and the compiler. */
+    static final int SPARE_CORE_COUNT = 2;
 
     private static final int MIN_CONCURRENCY_PER_THREAD = 64;
 
@@ -78,13 +85,17 @@ final class ThreadLayout {
         double[] outageRates = new double[rates.length];
         IntStream.range(0, rates.length).forEach(region -> outageRates[standIns[region]] += rates[region]);
         int[] owners = IntStream.range(0, rates.length)
-                .map(region -> outageRates[standIns[region]] > MAX_RATE_PER_POOL ? standIns[region] : region)
+                .map(region -> outageRates[standIns[region]] > PREFERRED_RATE_PER_POOL ? standIns[region] : region)
                 .toArray();
         double[] ownerRates = new double[rates.length];
         IntStream.range(0, rates.length).forEach(region -> ownerRates[owners[region]] += rates[region]);
 
-        ThreadLayout layout =
-                assignPools(ownerRates, Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, coreCount));
+        int threadCount = Math.clamp((long) Math.ceil(peakRate / RATE_PER_THREAD), 1, coreCount);
+        int[] poolCounts = DoubleStream.of(ownerRates)
+                .mapToInt(rate -> Math.clamp((long) Math.ceil(rate / MAX_RATE_PER_POOL), 1, threadCount))
+                .toArray();
+        int addedCount = dividePools(ownerRates, poolCounts, coreCount - SPARE_CORE_COUNT - threadCount);
+        ThreadLayout layout = assignPools(ownerRates, poolCounts, threadCount + addedCount);
         return new ThreadLayout(
                 layout.threadCount,
                 workload.clientsPerRegion(),
@@ -127,12 +138,28 @@ final class ThreadLayout {
         return Math.max(clientsPerRegion, poolThreads[region].length);
     }
 
+    /** Adds up to {@code maxAddedCount} pools to the regions with the busiest ones, and returns their number. */
+    private static int dividePools(double[] rates, int[] poolCounts, int maxAddedCount) {
+        int addedCount = 0;
+        for (; addedCount < maxAddedCount; addedCount++) {
+            int busiest = IntStream.range(0, rates.length)
+                    .boxed()
+                    .max(Comparator.comparingDouble(region -> rates[region] / poolCounts[region]))
+                    .orElseThrow();
+            if (rates[busiest] / poolCounts[busiest] <= PREFERRED_RATE_PER_POOL) {
+                break;
+            }
+            poolCounts[busiest]++;
+        }
+        return addedCount;
+    }
+
     /** Gives the pools, from the busiest on, to the thread that has the lowest rate so far. */
-    private static ThreadLayout assignPools(double[] rates, int maxThreadCount) {
+    private static ThreadLayout assignPools(double[] rates, int[] poolCounts, int maxThreadCount) {
         int[][] poolThreads = new int[rates.length][];
         List<Pool> pools = new ArrayList<>();
         for (int region = 0; region < rates.length; region++) {
-            int poolCount = Math.clamp((long) Math.ceil(rates[region] / MAX_RATE_PER_POOL), 1, maxThreadCount);
+            int poolCount = poolCounts[region];
             poolThreads[region] = new int[poolCount];
             for (int index = 0; index < poolCount; index++) {
                 pools.add(new Pool(region, index, rates[region] / poolCount));

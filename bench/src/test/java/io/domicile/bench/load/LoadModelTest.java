@@ -96,14 +96,20 @@ class LoadModelTest {
                         workload.applyOverrides(32, 9010, rate, null, null), customers, standIns, 1, 11))
                 .toList();
 
-        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(1, 8, 9, 11);
+        assertThat(layouts).extracting(ThreadLayout::getThreadCount).containsExactly(1, 9, 9, 11);
         assertThat(layouts)
                 .extracting(layout ->
                         customers.stream().map(layout::getHomeThread).distinct().count())
-                .containsExactly(1L, 8L, 9L, 11L);
-        assertThat(IntStream.range(6, 9).flatMap(layouts.get(1)::listThreads))
+                .containsExactly(1L, 9L, 9L, 11L);
+        ThreadLayout fewerCores = ThreadLayout.create(
+                workload.applyOverrides(32, 9010, 300_000.0, null, null), customers, standIns, 1, 10);
+        assertThat(layouts.get(1).listThreads(1))
+                .as("the stand-in gets the unused core")
+                .hasSize(2);
+        assertThat(fewerCores.listThreads(1)).hasSize(1);
+        assertThat(IntStream.range(6, 9).flatMap(fewerCores::listThreads))
                 .as("the threads of the smallest regions")
-                .containsOnly(6, 7);
+                .containsOnly(5, 6, 7);
         assertThat(IntStream.range(0, 3)
                         .mapToObj(region ->
                                 layouts.get(2).listThreads(region).distinct().count()))

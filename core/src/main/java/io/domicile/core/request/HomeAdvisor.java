@@ -46,7 +46,9 @@ final class HomeAdvisor {
 
     /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
     private final List<Long2ObjectLinkedOpenHashMap<Streak>> stripes = Stream.generate(
-            () -> new Long2ObjectLinkedOpenHashMap<Streak>()).limit(STRIPE_COUNT).toList();
+                    () -> new Long2ObjectLinkedOpenHashMap<Streak>())
+            .limit(STRIPE_COUNT)
+            .toList();
 
     /** Its increment ends all streaks. */
     private long failbackTickCount;
@@ -70,7 +72,7 @@ final class HomeAdvisor {
     void prefetchStreaks(List<RequestView> batch) {
         for (int index = 0; index < batch.size(); index++) {
             long digestLow = batch.get(index).getDigestLow();
- prefetchSink ^= getStripe(digestLow).containsKey(digestLow);
+            prefetchSink ^= getStripe(digestLow).containsKey(digestLow);
         }
     }
 
@@ -86,8 +88,11 @@ final class HomeAdvisor {
             return false;
         }
         long nowMillis = clock.getRecentMillis();
- long term = customer.getLeader().getTerm();
-        if (streak == null || streak.region != clientRegion || streak.term != term || streak.failbackTickCount != failbackTickCount) {
+        long term = customer.getLeader().getTerm();
+        if (streak == null
+                || streak.region != clientRegion
+                || streak.term != term
+                || streak.failbackTickCount != failbackTickCount) {
             streak = new Streak(term, failbackTickCount, clientRegion, nowMillis);
         }
         if (++streak.requestCount >= MIN_REQUESTS

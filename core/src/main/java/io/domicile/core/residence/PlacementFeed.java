@@ -30,7 +30,7 @@ final class PlacementFeed {
 
     PlacementFeed(int capacity) {
         this.capacity = capacity;
- chunks = new Chunk[Math.ceilDiv(capacity, CHUNK_CAPACITY)];
+        chunks = new Chunk[Math.ceilDiv(capacity, CHUNK_CAPACITY)];
     }
 
     /** Continues at another position. Every earlier one is then followed by a gap. */

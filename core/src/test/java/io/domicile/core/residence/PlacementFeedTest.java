@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.LeaseQuery;
 import io.domicile.protocol.wire.PlacementChange;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementFeedTest {
@@ -36,6 +37,18 @@ class PlacementFeedTest {
         feed.addDeparture(Digest.MIN);
 
         assertThat(feed.renewLease(query).getContinuous()).isFalse();
+    }
+
+    @Test
+    void listsChangesAcrossChunksAndTheEndOfTheRing() {
+        PlacementFeed largeFeed = new PlacementFeed(600);
+        largeFeed.restartAt(1, 500);
+        LeaseQuery position = largeFeed.getPosition();
+        LongStream.range(0, 600).forEach(number -> largeFeed.addDeparture(new Digest(0, number)));
+
+        assertThat(largeFeed.renewLease(position).getChangesList())
+                .extracting(PlacementChange::getDigestLow)
+                .isEqualTo(LongStream.range(0, 600).boxed().toList());
     }
 
     @Test
