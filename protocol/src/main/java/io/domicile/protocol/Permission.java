@@ -12,6 +12,8 @@ public enum Permission {
     ACCESS_DATA,
     /** Listing customers, and reading their changes. */
     READ_FEED,
+    /** Reading the feed with headers and system records, and confirming erasures, as a backup agent. */
+    BACK_UP,
     /** Moves, erasure, reading the catalog, the console and the operator's commands. */
     OPERATE,
     /** Writing the catalog's records, which bypasses the validation and the audit log of the admin API. */

@@ -84,6 +84,7 @@ public final class Requests {
             case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
             case CREATE_CUSTOMER, REHOME, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
+            case EXCHANGE_ERASURES -> Permission.BACK_UP;
             default -> Permission.OPERATE;
         };
     }

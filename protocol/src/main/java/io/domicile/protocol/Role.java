@@ -26,7 +26,8 @@ public enum Role {
             Permission.OPERATE,
             Permission.WRITE_CATALOG),
     MONITOR(Permission.MONITOR),
-    FEED(Permission.MONITOR, Permission.CONNECT, Permission.READ_DATA, Permission.READ_FEED);
+    FEED(Permission.MONITOR, Permission.CONNECT, Permission.READ_DATA, Permission.READ_FEED),
+    BACKUP(Permission.MONITOR, Permission.CONNECT, Permission.READ_DATA, Permission.BACK_UP);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed after the constructor.
     private final Set<Permission> permissions;

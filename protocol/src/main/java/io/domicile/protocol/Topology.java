@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.RevokedUser;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,7 @@ public record Topology(
      * @param replicas by partition, each list in ascending id order; empty for the initial placement
      * @param revokedUsers the applications and operators whose certificates are refused
      * @param feedRetentionSeconds how long the change feed keeps a change; 0 if the feed is disabled
+     * @param backups the backup agents, retired ones included
      */
     public record Jurisdiction(
             String name,
@@ -52,7 +54,10 @@ public record Topology(
             List<User> revokedUsers,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-            int feedRetentionSeconds) {
+            int feedRetentionSeconds,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<Backup> backups) {
         public Jurisdiction {
             replicas = replicas == null ? List.of() : List.copyOf(replicas);
             // Release 0.2.0 stored names of any size, which made the map too large to send.
@@ -61,7 +66,7 @@ public record Topology(
         }
 
         public Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
-            this(name, regions, version, replicas, List.of(), 0);
+            this(name, regions, version, replicas, List.of(), 0, List.of());
         }
 
         public Jurisdiction(String name, List<Region> regions) {
@@ -72,8 +77,42 @@ public record Topology(
         public Jurisdiction withRevokedUsers(Collection<User> users) {
             Set<User> union = new LinkedHashSet<>(revokedUsers);
             return union.addAll(users)
-                    ? new Jurisdiction(name, regions, version, replicas, List.copyOf(union), feedRetentionSeconds)
+                    ? new Jurisdiction(
+                            name, regions, version, replicas, List.copyOf(union), feedRetentionSeconds, backups)
                     : this;
+        }
+
+        /** Returns the same version of this map, with other {@code backups}. */
+        public Jurisdiction withBackups(List<Backup> newBackups) {
+            return new Jurisdiction(
+                    name, regions, version, replicas, revokedUsers, feedRetentionSeconds, List.copyOf(newBackups));
+        }
+
+        public Optional<Backup> findBackup(String backupName) {
+            return backups.stream()
+                    .filter(backup -> backup.name().equals(backupName))
+                    .findFirst();
+        }
+
+        public List<Backup> listActiveBackups() {
+            return backups.stream().filter(backup -> !backup.retired()).toList();
+        }
+    }
+
+    /**
+     * A backup agent and its repository, which is a holder of every partition of customers.
+     *
+     * @param diskId identifies the repository; 16 hexadecimal digits
+     * @param retired an operator has attested that the repository is destroyed
+     */
+    public record Backup(
+            String name, String region, String host, int port, String diskId, long retentionSeconds, boolean retired) {
+        public long parseDiskId() {
+            return HexFormat.fromHexDigitsToLong(diskId);
+        }
+
+        public Backup asRetired() {
+            return new Backup(name, region, host, port, diskId, retentionSeconds, true);
         }
     }
 

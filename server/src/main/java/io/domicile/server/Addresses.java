@@ -80,7 +80,13 @@ final class Addresses {
                         region.withNodes(region.nodes().stream().map(replace).toList()))
                 .toList();
         return new Topology.Jurisdiction(
-                map.name(), regions, map.version(), map.replicas(), map.revokedUsers(), map.feedRetentionSeconds());
+                map.name(),
+                regions,
+                map.version(),
+                map.replicas(),
+                map.revokedUsers(),
+                map.feedRetentionSeconds(),
+                map.backups());
     }
 
     /** Returns the addresses of {@code host} that this machine has, or else the first. */

@@ -75,7 +75,8 @@ class AccessTest extends ClusterFixture {
                 nodes.createSslContext("eu-monitor").getSocketFactory(),
                 nodes.getAddress(NODE).port())) {
             Welcome welcome = exchangeHello(socket);
-            assertThat(welcome.getRefusal()).isEqualTo("this port needs role app or admin or feed, not monitor");
+            assertThat(welcome.getRefusal())
+                    .isEqualTo("this port needs role app or admin or feed or backup, not monitor");
             assertThat(welcome.getClusterSecret()).isEmpty();
             assertThat(welcome.getTopologyJson()).isEmpty();
         }

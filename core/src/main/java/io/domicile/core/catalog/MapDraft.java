@@ -23,6 +23,7 @@ final class MapDraft {
     private final Set<Topology.User> revokedUsers;
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private int feedRetentionSeconds;
+    private List<Topology.Backup> backups;
     private boolean changed;
 
     MapDraft(Topology topology, Jurisdiction original) {
@@ -31,6 +32,7 @@ final class MapDraft {
         this.regions = new ArrayList<>(original.regions());
         this.revokedUsers = new LinkedHashSet<>(original.revokedUsers());
         feedRetentionSeconds = original.feedRetentionSeconds();
+        backups = original.backups();
         regions.forEach(this::indexNodes);
         for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
             replicas.add(new ArrayList<>(topology.listReplicas(original, partition)));
@@ -98,6 +100,11 @@ final class MapDraft {
         feedRetentionSeconds = seconds;
     }
 
+    void setBackups(List<Topology.Backup> newBackups) {
+        changed |= !newBackups.equals(backups);
+        backups = List.copyOf(newBackups);
+    }
+
     void appendReplica(int partition, int nodeId, int region) {
         List<Replica> listed = getReplicas(partition);
         int replicaId = Math.max(listed.getLast().id() + 1, MapRanges.getFirstReplicaId(original));
@@ -133,7 +140,8 @@ final class MapDraft {
                 version,
                 replicas.stream().map(List::copyOf).toList(),
                 List.copyOf(revokedUsers),
-                feedRetentionSeconds);
+                feedRetentionSeconds,
+                backups);
     }
 
     private void indexNodes(Region region) {

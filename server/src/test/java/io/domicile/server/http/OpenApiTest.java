@@ -75,8 +75,8 @@ class OpenApiTest {
                                         case MONITOR -> "monitor";
                                         case CONNECT, READ_DATA, ACCESS_DATA -> "app";
                                         case READ_FEED -> "feed";
-                                        case WRITE_CATALOG ->
-                                            throw new AssertionError("no endpoint may need WRITE_CATALOG");
+                                        case WRITE_CATALOG, BACK_UP ->
+                                            throw new AssertionError("no endpoint may need " + permission);
                                         case OPERATE -> "admin";
                                     });
                     assertThat(operation.get("responses").has("403"))

@@ -82,7 +82,13 @@ final class FeedConsumer implements FeedCollector.Sender {
     static Topology enableFeeds(Topology topology, int retentionSeconds) {
         List<Topology.Jurisdiction> maps = topology.jurisdictions().stream()
                 .map(map -> new Topology.Jurisdiction(
-                        map.name(), map.regions(), map.version(), map.replicas(), map.revokedUsers(), retentionSeconds))
+                        map.name(),
+                        map.regions(),
+                        map.version(),
+                        map.replicas(),
+                        map.revokedUsers(),
+                        retentionSeconds,
+                        map.backups()))
                 .toList();
         return new Topology(topology.clusterId(), topology.partitionCount(), topology.shardCount(), maps, List.of());
     }

@@ -236,7 +236,8 @@ final class RecoveryOperator {
                 MapRanges.getFirstVersion(formerHostIncarnation),
                 map.replicas(),
                 map.revokedUsers(),
-                map.feedRetentionSeconds()));
+                map.feedRetentionSeconds(),
+                map.backups()));
         for (SimulatedNode node : nodes) {
             if (!updatedProcesses.add(new NodeProcess(node.nodeId, node.getStartCount()))) {
                 continue;
