@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
@@ -32,7 +33,7 @@ class DiskBacklogTest {
         SUPERSEDED_ENTRY_SENT(
                 new PlantedBug.Edit("core.raft.RetainedLog", "&& getTerm(index) == term", ""),
                 DiskBacklogTest::supersedeEntries,
-                "merges after superseded entries"),
+                "superseded contents on the follower"),
         TOMBSTONE_NOT_CHECKED(
                 new PlantedBug.Edit(
                         "core.raft.RetainedLog",
@@ -120,6 +121,31 @@ class DiskBacklogTest {
     }
 
     @Test
+    void mergeAppliesNoSupersededEntry() {
+        FaultScript.run(SETTINGS.withBufferBytes(30_000, 5_000, 0), script -> {
+            SimulatedNode home = isolateHomeWithUncommittedEntries(script);
+            missWrites(script, home);
+            script.healLinks();
+
+            home.release();
+            script.waitUntilSettled();
+
+            assertThat(script.getCounter(home, "merges_started")).isPositive();
+            assertThat(script.read(EU, "uncommitted0")).as("superseded record").isEmpty();
+        });
+    }
+
+    @Test
+    void findsMergeThatCommitsSupersededEntries(@TempDir Path workDirectory) throws Exception {
+        PlantedBug.Edit bug = new PlantedBug.Edit(
+                "core.raft.RaftLog", "index > endIndexesByTerm.getOrDefault(getTerm(index), 0L)", "false");
+
+        assertThatThrownBy(
+                        MutatedProduct.loadTestMethod(getClass(), "mergeAppliesNoSupersededEntry", workDirectory, bug))
+                .hasMessageContaining("superseded record");
+    }
+
+    @Test
     void fullDiskReleasesTheRetainedLog() {
         runWithLargeStore(script -> {
             SimulatedNode leader = script.getNode(EU, 0);
@@ -179,27 +205,37 @@ class DiskBacklogTest {
         script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
     }
 
-    private static void supersedeEntries(FaultScript script) {
+    private static SimulatedNode isolateHomeWithUncommittedEntries(FaultScript script) {
         SimulatedNode home = script.getNode(EU, 0);
         List<Machine> peers = List.of(script.getNode(EU, 1).machine, script.getNode(EU, 2).machine);
         script.cutLinks((from, to) -> from == home.machine && peers.contains(to));
         for (int index = 0; index < 5; index++) {
-            script.startCall(script.cluster.listClients(EU).getFirst(), script.createPut("repeated" + index, "value"));
+            script.askNodeWithNewId(home, script.createPut("uncommitted" + index, "u".repeat(200)).toBuilder());
         }
         long electionCount = script.sumCounters(EU, "elections_won");
         long groupCount = script.countLedGroups(home);
         script.waitUntil(() -> script.sumCounters(EU, "elections_won") >= electionCount + groupCount);
+        return home;
+    }
+
+    private static void supersedeEntries(FaultScript script) {
+        SimulatedNode home = isolateHomeWithUncommittedEntries(script);
         SimulatedNode follower = script.getNode(EU, 2);
         follower.holdDown(true);
         script.healLinks();
         missWrites(script, follower);
 
         follower.release();
+        script.waitUntil(() -> {
+            script.runForMillis(20);
+            assertThat(follower.getDevice().disk.containsBytes("u".repeat(20).getBytes(UTF_8)))
+                    .as("superseded contents on the follower")
+                    .isFalse();
+            return script.getCounter(follower, "entries_applied") >= MISSED_WRITE_COUNT;
+        });
         script.waitUntilSettled();
 
-        assertThat(script.getCounter(follower, "merges_started"))
-                .as("merges after superseded entries")
-                .isZero();
+        assertThat(script.getCounter(follower, "merges_started")).isZero();
         assertThat(script.getCounter(home, "backlog_entries_superseded")).isPositive();
     }
 

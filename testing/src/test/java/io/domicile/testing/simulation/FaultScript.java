@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.client.ShardReport;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
@@ -17,6 +18,7 @@ import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
@@ -55,6 +57,7 @@ final class FaultScript {
     private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
     final Recorder recorder = new Recorder(environment);
     private final List<Runnable> linkRepairs = new ArrayList<>();
+    private long lastRequestIdMillis;
 
     private FaultScript(Topology topology, ShardSettings settings, List<Integer> growingJurisdictions) {
         this(topology, settings, growingJurisdictions, 0);
@@ -322,6 +325,16 @@ final class FaultScript {
         SimulatedShard shard = node.findShard(0);
         shard.execute(() -> shard.receiveRequest(request, response::complete));
         return response;
+    }
+
+    /** Like {@link #askNode}, with a request id that is newer than all earlier ones, so that the node asks for no clock reading. */
+    CompletableFuture<Response> askNodeWithNewId(SimulatedNode node, Request.Builder request) {
+        long createdAtMillis = node.machine.clock.getWallMillis() + SteadyClock.MAX_ATTEMPT_DELAY_MILLIS / 2;
+        lastRequestIdMillis = Math.max(lastRequestIdMillis + 1, createdAtMillis);
+        return askNode(
+                node,
+                request.setRequestId(RequestId.newBuilder().setCreatedAtMillis(lastRequestIdMillis))
+                        .build());
     }
 
     Request createCustomer(int home) {

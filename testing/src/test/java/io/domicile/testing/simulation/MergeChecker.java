@@ -18,6 +18,9 @@ import java.util.TreeMap;
 /**
  * Checks that a replica has the effect of every entry that a merge lets it skip. A later write of a missed customer would repair
  * it through a gap, and so hide it from the final comparison of the replicas.
+ *
+ * <p>The first leader of a recovery may have lost its store, and cannot merge the others before they vote, for which they may have
+ * to merge it. The customers that it lacks are therefore checked when the replica passes the end of the reconciliation.
  */
 final class MergeChecker {
     private record EntryId(int jurisdiction, int partition, int home, long index, long term) {
@@ -26,7 +29,13 @@ final class MergeChecker {
         }
     }
 
+    /** The customers that a recovery's first leader lacks, until the entry at {@code endIndex}. */
+    private record Reconciliation(Set<Digest> missingDigests, long endIndex) {}
+
     private final Monitor monitor;
+
+    /** The last reconciliation of each group, by its position 0. */
+    private final Map<EntryId, Reconciliation> reconciliations = new HashMap<>();
 
     /** The highest sequence number of each customer in the log that ends with an entry. */
     private final Map<EntryId, Map<Digest, Long>> sequencesByEntry = new HashMap<>();
@@ -42,6 +51,9 @@ final class MergeChecker {
         private final Map<EntryId, Map<Digest, Long>> sequencesByPosition = new HashMap<>();
         private final Map<Digest, Long> detachedSequences = new HashMap<>();
 
+        /** The checks that wait for the end of a reconciliation, by position 0 of its group. */
+        private final Map<EntryId, Map<Digest, Long>> deferredSequences = new HashMap<>();
+
         ShardLog(Machine machine) {
             this.machine = machine;
         }
@@ -52,12 +64,18 @@ final class MergeChecker {
                         record, record.getBase().getIndex(), record.getBase().getTerm());
                 Map<Digest, Long> sequences = sequencesByEntry.getOrDefault(id, Map.of());
                 sequencesByPosition.put(id.toPosition(id.index()), sequences);
-                if (loggedEntries.add(id) && !isReplayed && !monitor.allowsSequenceGaps(machine.jurisdiction)) {
-                    sequences.forEach((digest, sequence) -> checkCustomer(id, digest, sequence, store));
+                boolean isAdopted = loggedEntries.add(id) && !isReplayed;
+                if (!monitor.allowsSequenceGaps(machine.jurisdiction)) {
+                    checkBase(id, isAdopted ? sequences : Map.of(), store);
                 }
             } else if (record.hasEntry()) {
                 Entry entry = EntryRecordView.copyEntry(record).parseMessage(Entry.parser());
-                observeEntry(createId(record, record.getEntry().getIndex(), entry.getTerm()), entry);
+                EntryId id = createId(record, record.getEntry().getIndex(), entry.getTerm());
+                boolean isNew = !sequencesByEntry.containsKey(id);
+                observeEntry(id, entry);
+                if (isNew && entry.hasMembership()) {
+                    observeMembership(id, entry.getMembership().getReconciling(), store);
+                }
             }
         }
 
@@ -79,15 +97,52 @@ final class MergeChecker {
             }));
         }
 
-        private void checkCustomer(EntryId base, Digest digest, long expectedSequence, RecordStore store) {
-            long storedSequence = store.listCustomers(digest, digest, 1).stream()
+        private void observeMembership(EntryId id, boolean isReconciling, RecordStore store) {
+            Reconciliation last = reconciliations.get(id.toPosition(0));
+            boolean isOpen = last != null && last.endIndex() == Long.MAX_VALUE;
+            if (isReconciling) {
+                Set<Digest> missingDigests = isOpen ? last.missingDigests() : new HashSet<>();
+                sequencesByEntry.get(id).forEach((digest, sequence) -> {
+                    if (getStoredSequence(digest, store) < sequence) {
+                        missingDigests.add(digest);
+                    }
+                });
+                reconciliations.put(id.toPosition(0), new Reconciliation(missingDigests, Long.MAX_VALUE));
+            } else if (isOpen) {
+                reconciliations.put(id.toPosition(0), new Reconciliation(last.missingDigests(), id.index()));
+            }
+        }
+
+        private void checkBase(EntryId base, Map<Digest, Long> adoptedSequences, RecordStore store) {
+            Reconciliation reconciliation = reconciliations.get(base.toPosition(0));
+            Set<Digest> missingDigests = reconciliation != null && base.index() < reconciliation.endIndex()
+                    ? reconciliation.missingDigests()
+                    : Set.of();
+            Map<Digest, Long> unchecked = deferredSequences.computeIfAbsent(base.toPosition(0), _ -> new TreeMap<>());
+            unchecked.putAll(adoptedSequences);
+            unchecked.forEach((digest, sequence) -> {
+                if (!missingDigests.contains(digest)) {
+                    checkCustomer(base, digest, sequence, store, !adoptedSequences.containsKey(digest));
+                }
+            });
+            unchecked.keySet().retainAll(missingDigests);
+        }
+
+        private static long getStoredSequence(Digest digest, RecordStore store) {
+            return store.listCustomers(digest, digest, 1).stream()
                     .mapToLong(RecordStore.IndexEntry::sequence)
                     .sum();
+        }
+
+        private void checkCustomer(
+                EntryId base, Digest digest, long expectedSequence, RecordStore store, boolean wasDeferred) {
+            long storedSequence = getStoredSequence(digest, store);
             require(
                     Math.max(storedSequence, detachedSequences.getOrDefault(digest, 0L)) >= expectedSequence,
                     Invariant.MERGE,
-                    () -> machine + " adopts the base " + base + " with sequence " + storedSequence + " of " + digest
-                            + ", expected " + expectedSequence);
+                    () -> machine + (wasDeferred ? " logs, after a reconciliation, the base " : " adopts the base ")
+                            + base + " with sequence " + storedSequence + " of " + digest + ", expected "
+                            + expectedSequence);
         }
 
         private EntryId createId(LogRecord record, long index, long term) {

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Compiles a class with a planted bug, and loads a separate copy of the simulator that uses it. */
 final class MutatedProduct extends ClassLoader {
@@ -76,6 +79,19 @@ final class MutatedProduct extends ClassLoader {
                 .getDeclaredConstructor();
         constructor.setAccessible(true);
         return (LongFunction<String>) constructor.newInstance();
+    }
+
+    /** Returns an action that runs a test method without parameters on the product with {@code edits}. */
+    static ThrowingCallable loadTestMethod(
+            Class<?> testClass, String methodName, Path workDirectory, PlantedBug.Edit... edits)
+            throws IOException, ClassNotFoundException {
+        for (PlantedBug.Edit edit : edits) {
+            compileEdit(edit, workDirectory);
+        }
+        Class<?> reloaded =
+                new MutatedProduct(workDirectory, (_, classFile) -> classFile).loadClass(testClass.getName());
+        Method method = ReflectionSupport.findMethod(reloaded, methodName).orElseThrow();
+        return () -> ReflectionSupport.invokeMethod(method, ReflectionSupport.newInstance(reloaded));
     }
 
     @Override

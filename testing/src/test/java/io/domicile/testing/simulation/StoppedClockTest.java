@@ -3,7 +3,9 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
@@ -14,13 +16,26 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.testing.simulation.PlantedBug.Edit;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** A replaced leader whose clocks stood still has a valid lease, on which no definite refusal of a command may rest. */
 class StoppedClockTest {
+    private static final List<Edit> CONFIRMATION_BUGS = List.of(
+            new Edit(
+                    "core.partition.Proposals",
+                    "nextConfirmation = new Confirmation();",
+                    "return queue.getLast().confirmation = new Confirmation();"),
+            new Edit("core.partition.Router", "task.confirmation.isCommitted() &&", ""));
+
     @Test
     void formerHomeDeclinesNoCommand() {
         FaultScript.run(script -> {
@@ -35,17 +50,61 @@ class StoppedClockTest {
             assertNoDefiniteRefusal(
                     script,
                     former,
-                    script
-                            .createTransaction(script.createOperation(OperationType.OPERATION_TYPE_ADD, "balance")
-                                    .setAmount(-50)
-                                    .setMin(0))
-                            .toBuilder(),
+                    createDebit(script),
                     script.createPut("other", "value").toBuilder()
                             .mergeTransaction(script.createGet("key").getTransaction())
                             .setMaxReadBytes(1),
                     script.customer
                             .createRequest()
                             .setAbortMove(MoveReference.newBuilder().setAttempt(attempt)));
+        });
+    }
+
+    /** The acknowledgements of the writes in flight predate the suspension, and the node reads them after the command. */
+    @Test
+    void commitOfEarlierWritesConfirmsNoRefusal() {
+        FaultScript.run(script -> {
+            SimulatedNode former = script.getNode(EU, 0);
+            List<CompletableFuture<Response>> writes = startBusyWrites(script, former, "earlier");
+            script.runForMillis(1);
+            Runnable resume = stopClocks(former.machine);
+            CompletableFuture<Response> debit = script.askNodeWithNewId(former, createDebit(script));
+            script.runForMillis(50);
+            isolateNode(script, former.machine);
+            script.write(EU, "balance", "100");
+            resume.run();
+
+            assertThat(writes).map(script::await).allMatch(Response::hasTransaction);
+            assertThat(script.await(debit)).as("answer to a covered debit").matches(StoppedClockTest::isIndefinite);
+        });
+    }
+
+    @ParameterizedTest
+    @FieldSource("CONFIRMATION_BUGS")
+    void findsPlantedBugInConfirmationByCommit(Edit bug, @TempDir Path workDirectory) throws Exception {
+        assertThatThrownBy(MutatedProduct.loadTestMethod(
+                        getClass(), "commitOfEarlierWritesConfirmsNoRefusal", workDirectory, bug))
+                .hasMessageContainingAll("answer to a covered debit", "FAILURE_CODE_CONDITION_FAILED");
+    }
+
+    @Test
+    void commitOfLaterWriteConfirmsRefusal() {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 0);
+            // The later writes make the debit's id an old one, which needs a clock reading.
+            long clockReading = script.await(script.askNode(
+                            leader,
+                            createDebit(script)
+                                    .setRequestId(RequestId.newBuilder().setCreatedAtMillis(1))
+                                    .build()))
+                    .getClockReading();
+            startBusyWrites(script, leader, "earlier");
+            CompletableFuture<Response> debit =
+                    script.askNodeWithNewId(leader, createDebit(script).setClockReading(clockReading));
+            startBusyWrites(script, leader, "later");
+
+            assertThat(script.await(debit).getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            assertThat(script.getCounter(leader, "confirmations_by_commit")).isEqualTo(1);
         });
     }
 
@@ -110,14 +169,39 @@ class StoppedClockTest {
         });
     }
 
+    private static Request.Builder createDebit(FaultScript script) {
+        return script
+                .createTransaction(script.createOperation(OperationType.OPERATION_TYPE_ADD, "balance")
+                        .setAmount(-50)
+                        .setMin(0))
+                .toBuilder();
+    }
+
+    /** Starts as many writes as make a group confirm refusals by its next commit. */
+    private static List<CompletableFuture<Response>> startBusyWrites(
+            FaultScript script, SimulatedNode node, String keyPrefix) {
+        return IntStream.range(0, ShardSettings.DEFAULT.getBusyProposalCount())
+                .mapToObj(index ->
+                        script.askNodeWithNewId(node, script.createPut(keyPrefix + index, "value").toBuilder()))
+                .toList();
+    }
+
     /** Cuts {@code node} off from its jurisdiction and stops it. The result resumes it with the clocks that it had. */
     private static Runnable suspendNode(FaultScript script, SimulatedNode node) {
-        Machine machine = node.machine;
+        Runnable resume = stopClocks(node.machine);
+        isolateNode(script, node.machine);
+        return resume;
+    }
+
+    private static void isolateNode(FaultScript script, Machine machine) {
         script.cutLinks((from, to) -> from.jurisdiction == to.jurisdiction && (from == machine || to == machine));
+        script.runForMillis(2_000);
+    }
+
+    private static Runnable stopClocks(Machine machine) {
         long monotonicNanos = machine.clock.getMonotonicNanos();
         long wallMillis = machine.clock.getWallMillis();
         machine.pause();
-        script.runForMillis(2_000);
         return () -> {
             machine.clock.rewindMonotonicClock(monotonicNanos);
             machine.clock.stepWallClock(wallMillis - machine.clock.getWallMillis());
@@ -125,16 +209,17 @@ class StoppedClockTest {
         };
     }
 
+    private static boolean isIndefinite(Response response) {
+        return response.hasRedirect()
+                || (response.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE
+                        && !response.getFailure().getNeedsClockReading());
+    }
+
     private static void assertNoDefiniteRefusal(FaultScript script, SimulatedNode node, Request.Builder... requests) {
-        RequestId id = RequestId.newBuilder()
-                .setCreatedAtMillis(node.machine.clock.getWallMillis())
-                .build();
+
         List<CompletableFuture<Response>> responses = Stream.of(requests)
-                .map(request -> script.askNode(node, request.setRequestId(id).build()))
+                .map(request -> script.askNodeWithNewId(node, request))
                 .toList();
-        assertThat(responses)
-                .map(script::await)
-                .allMatch(response -> response.hasRedirect()
-                        || response.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE);
+        assertThat(responses).map(script::await).allMatch(StoppedClockTest::isIndefinite);
     }
 }

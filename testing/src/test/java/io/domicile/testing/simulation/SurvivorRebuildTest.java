@@ -86,6 +86,14 @@ class SurvivorRebuildTest {
 
             assertThat(script.read(EU, "later")).isEqualTo("acknowledged");
             assertThat(script.read(EU, "key")).isEqualTo("old");
+            // Each replica has both records, and logs a base after the reconciliation.
+            script.runForMillis(ORDER_INTERVAL_MILLIS);
+            script.getNode(EU, 2).holdDown(true);
+            for (int region = 0; region < 2; region++) {
+                script.call(EU, script.createRehome(region));
+                assertThat(script.read(EU, "later")).isEqualTo("acknowledged");
+                assertThat(script.read(EU, "key")).isEqualTo("old");
+            }
         });
     }
 
