@@ -61,6 +61,7 @@ paths:
         "504": {$ref: "#/components/responses/Error504"}
     get:
       operationId: get_customer
+      x-role: reader or operator
       summary: Find where a customer resides
       description: This request looks abroad. If it cannot, the 503 carries the newest hint.
       parameters:
@@ -78,7 +79,7 @@ paths:
       operationId: erase_customer
       summary: Erase a customer
       description: A move without a destination. The id is never reused.
-      x-role: admin
+      x-role: operator
       parameters:
         - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -102,6 +103,7 @@ paths:
       - $ref: "#/components/parameters/CustomerId"
     get:
       operationId: scan
+      x-role: reader
       summary: Read one page of records in key order
       parameters:
         - $ref: "#/components/parameters/Prefix"
@@ -155,6 +157,7 @@ paths:
         "504": {$ref: "#/components/responses/Error504"}
     get:
       operationId: get_record
+      x-role: reader
       summary: Read a record
       parameters:
         - $ref: "#/components/parameters/Consistency"
@@ -200,6 +203,7 @@ paths:
       - $ref: "#/components/parameters/CustomerId"
     post:
       operationId: transact
+      x-role: reader
       summary: Apply all operations or none
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -253,6 +257,7 @@ paths:
       - $ref: "#/components/parameters/CustomerId"
     post:
       operationId: rehome
+      x-role: app or operator
       summary: Change the home region inside the jurisdiction
       parameters:
         - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
@@ -285,7 +290,7 @@ paths:
       operationId: start_move
       summary: Move a customer to another jurisdiction
       description: Repeating the request with its idempotency key returns the first result.
-      x-role: admin
+      x-role: operator
       parameters:
         - $ref: "#/components/parameters/CustomerId" # Repeated, so that generated methods take it first.
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -317,7 +322,7 @@ paths:
     get:
       operationId: get_move
       summary: Read a move at its source
-      x-role: admin
+      x-role: operator
       parameters:
         - $ref: "#/components/parameters/Consistency"
       responses:
@@ -336,7 +341,7 @@ paths:
     post:
       operationId: abort_move
       summary: Abort a move before it commits
-      x-role: admin
+      x-role: operator
       responses:
         "202": {$ref: "#/components/responses/Move"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -354,7 +359,7 @@ paths:
     post:
       operationId: release_customer
       summary: End a quarantine, and serve the customer's records as they are
-      x-role: admin
+      x-role: operator
       responses:
         "200": {$ref: "#/components/responses/Placement"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -373,7 +378,7 @@ paths:
     delete:
       operationId: erase_duplicate
       summary: Erase the records that this jurisdiction has quarantined as duplicate_id; the customer stays at its home
-      x-role: admin
+      x-role: operator
       responses:
         "204": {description: The duplicate is erased.}
         "400": {$ref: "#/components/responses/Error400"}
@@ -442,7 +447,7 @@ paths:
     get:
       operationId: get_status
       summary: Show whether the node's jurisdiction serves and would survive a region loss, and what moves wait for
-      x-role: admin
+      x-role: operator
       responses:
         "200":
           description: What `status --output json` prints for this jurisdiction.
@@ -462,7 +467,7 @@ paths:
       operationId: administer
       summary: Change nodes, revoke a user or retire a disk
       description: The command line uses it. Its bodies are internal to the command line, and may change.
-      x-role: admin
+      x-role: operator
       responses:
         "200": {description: The result of the operation.}
         "400": {$ref: "#/components/responses/Error400"}
@@ -506,7 +511,7 @@ paths:
     get:
       operationId: get_console
       summary: Open the web console of the node's jurisdiction
-      x-role: admin
+      x-role: operator
       responses:
         "200": {description: "The page, or a resource that it loads."}
         "403": {$ref: "#/components/responses/Error403"}
@@ -515,7 +520,7 @@ components:
   securitySchemes:
     certificate:
       type: mutualTLS
-      description: A certificate of the node's jurisdiction. An operation needs at least its x-role (monitor, app, admin), by default app.
+      description: A certificate of the node's jurisdiction. An operation needs its x-role, by default app, or a role that includes it. Every role includes monitor, app and feed include reader, and admin includes all. A transaction that writes needs app.
   parameters:
     CustomerId:
       name: id

@@ -6,15 +6,23 @@ public enum Permission {
     MONITOR,
     /** A connection of the client protocol, whose handshake reveals the topology and the cluster secret. */
     CONNECT,
-    /** Reading records, and locating customers. */
+    /** Locating customers, and the maps, residence filters and leases that a client routes by. */
+    LOCATE,
+    /** Reading records. */
     READ_DATA,
-    /** Also writing records, and creating and re-homing customers. */
+    /** Also writing records, and creating customers. */
     ACCESS_DATA,
+    /** Re-homing a customer by a command. */
+    REHOME,
+    /** Replacing the records of a quarantined customer. */
+    RESTORE_DATA,
+    /** Listing customers. The entries have ids only with {@link #READ_FEED}. */
+    LIST_DIGESTS,
     /** Listing customers, and reading their changes. */
     READ_FEED,
     /** Reading the feed with headers and system records, and confirming erasures, as a backup agent. */
     BACK_UP,
-    /** Moves, erasure, reading the catalog, the console and the operator's commands. */
+    /** Moves, erasure, reading the catalog, the console and the operator's commands. None may carry contents. */
     OPERATE,
     /** Writing the catalog's records, which bypasses the validation and the audit log of the admin API. */
     WRITE_CATALOG

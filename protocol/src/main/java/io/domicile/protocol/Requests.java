@@ -69,23 +69,44 @@ public final class Requests {
                 || (!request.getIdempotencyKey().isEmpty() && !request.hasCreateCustomer());
     }
 
-    /** A command that is not listed here is for operators. */
+    /** Returns the permission without which the executing shard refuses a request. */
     public static Permission getRequiredPermission(Request.CommandCase command, boolean isForCatalog, boolean isWrite) {
-        if (isForCatalog) {
-            // The other writes are invalid for the catalog.
-            return isWrite && command == Request.CommandCase.TRANSACTION
-                    ? Permission.WRITE_CATALOG
-                    : Permission.OPERATE;
+        Permission permission = getCommandPermission(command, isWrite);
+        if (!isForCatalog) {
+            return permission;
+        } else if (isWrite && command == Request.CommandCase.TRANSACTION) {
+            return Permission.WRITE_CATALOG;
         }
+        // The catalog has no contents. Only transactions, scans and probes are valid for it.
+        return switch (permission) {
+            case LOCATE, READ_DATA, ACCESS_DATA, REHOME -> Permission.OPERATE;
+            default -> permission;
+        };
+    }
+
+    /** It has no default, so that a new command does not compile without a decision. */
+    private static Permission getCommandPermission(Request.CommandCase command, boolean isWrite) {
         return switch (command) {
             // A request without a known command is then refused as invalid.
-            case SCAN, PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, RENEW_LEASES, GET_NON_RESIDENTS, COMMAND_NOT_SET ->
-                Permission.READ_DATA;
+            case PROBE, LOCATE, GET_TOPOLOGY, RENEW_LEASE, RENEW_LEASES, GET_NON_RESIDENTS, COMMAND_NOT_SET ->
+                Permission.LOCATE;
+            case SCAN -> Permission.READ_DATA;
             case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
-            case CREATE_CUSTOMER, REHOME, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
-            case LIST_CUSTOMERS, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
+            case CREATE_CUSTOMER, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
+            case REHOME -> Permission.REHOME;
+            case PREPARE_RESTORE, RESTORE_RECORDS -> Permission.RESTORE_DATA;
+            case LIST_CUSTOMERS -> Permission.LIST_DIGESTS;
+            case READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             case EXCHANGE_ERASURES -> Permission.BACK_UP;
-            default -> Permission.OPERATE;
+            case START_MOVE,
+                    GET_MOVE,
+                    ABORT_MOVE,
+                    RELEASE_CUSTOMER,
+                    ERASE_DUPLICATE,
+                    TRANSACTION_AUDIT,
+                    GET_SHARD_STATUS,
+                    RETIRE_DISK,
+                    FORCE_REBUILD -> Permission.OPERATE;
         };
     }
 

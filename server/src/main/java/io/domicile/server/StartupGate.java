@@ -36,7 +36,8 @@ final class StartupGate {
     void admit(Hello hello, Role role, Runnable activation) {
         boolean carriesTraffic = hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT
                 && hello.getPartitionCount() > 0
-                && role != Role.ADMIN;
+                && role != Role.ADMIN
+                && role != Role.OPERATOR;
         if (isOpen || !carriesTraffic || waitingActivations.size() >= MAX_WAITING_HANDSHAKES) {
             activation.run();
         } else {

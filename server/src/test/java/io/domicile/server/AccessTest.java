@@ -76,7 +76,8 @@ class AccessTest extends ClusterFixture {
                 nodes.getAddress(NODE).port())) {
             Welcome welcome = exchangeHello(socket);
             assertThat(welcome.getRefusal())
-                    .isEqualTo("this port needs role app or admin or feed or backup, not monitor");
+                    .isEqualTo(
+                            "this port needs role app or admin or reader or operator or feed or backup, not monitor");
             assertThat(welcome.getClusterSecret()).isEmpty();
             assertThat(welcome.getTopologyJson()).isEmpty();
         }

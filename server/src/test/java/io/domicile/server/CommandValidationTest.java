@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -16,62 +14,17 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.RevokedUser;
 import io.domicile.protocol.wire.StartMove;
-import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node checks each command itself, whatever the Java client and the command line check before. */
 class CommandValidationTest extends ClusterFixture {
-    private static final Set<String> APP_COMMANDS = Set.of(
-            "transaction",
-            "scan",
-            "probe",
-            "create_customer",
-            "locate",
-            "rehome",
-            "get_topology",
-            "renew_lease",
-            "renew_leases",
-            "get_non_residents",
-            "transaction_control");
-
     @BeforeEach
     void startNodes() throws IOException, InterruptedException {
         nodes.startJurisdictions("eu");
-    }
-
-    @Test
-    void everyCommandAndAdminActionNeedsItsRole() throws IOException, InterruptedException {
-        List<FieldDescriptor> commands = Request.getDescriptor()
-                .findFieldByName("scan")
-                .getContainingOneof()
-                .getFields();
-        try (ProtocolConnection app = new ProtocolConnection(nodes, "eu-app");
-                ProtocolConnection admin = new ProtocolConnection(nodes, "eu-admin")) {
-            for (FieldDescriptor command : commands) {
-                Request.Builder request = app.createRequest("eu:absent");
-                request.setField(command, request.getField(command));
-
-                assertThat(isDenied(app, request))
-                        .as(command.getName())
-                        .isEqualTo(!APP_COMMANDS.contains(command.getName()));
-                assertThat(isDenied(admin, request)).as(command.getName()).isFalse();
-                request.setDigestHigh(Digest.MAX.high()).setDigestLow(Digest.MAX.low());
-                assertThat(isDenied(app, request)).as(command.getName()).isTrue();
-            }
-        }
-        for (Class<?> action : AdminRequest.class.getPermittedSubclasses()) {
-            for (String user : List.of("eu-app", "eu-monitor")) {
-                parseBody(
-                        403,
-                        nodes.sendRequest(
-                                user, "POST", "/v1/admin", "{\"action\":\"" + action.getSimpleName() + "\"}"));
-            }
-        }
     }
 
     @Test
@@ -214,9 +167,5 @@ class CommandValidationTest extends ClusterFixture {
             socket.getOutputStream().write(request.getBytes(US_ASCII));
             return new String(socket.getInputStream().readAllBytes(), US_ASCII);
         }
-    }
-
-    private static boolean isDenied(ProtocolConnection connection, Request.Builder request) throws IOException {
-        return connection.sendRequest(request).getFailure().getCode() == FailureCode.FAILURE_CODE_PERMISSION_DENIED;
     }
 }

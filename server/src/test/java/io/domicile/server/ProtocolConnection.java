@@ -18,6 +18,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
 
 /** A connection to the client port of node eu-1-0, without the checks of the Java client. */
 final class ProtocolConnection implements AutoCloseable {
@@ -34,10 +35,20 @@ final class ProtocolConnection implements AutoCloseable {
         socket.setSoTimeout(30_000);
         socket.setTcpNoDelay(true);
         writeFrame(
+                socket,
                 Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build());
-        welcome = Welcome.parseFrom(readFrame());
+        welcome = Welcome.parseFrom(readFrame(socket));
         assertThat(welcome.getRefusal()).isEmpty();
         digester = new Digester(welcome.getClusterSecret().toByteArray());
+    }
+
+    /** Returns the answer to {@code hello} at {@code port}, and closes the connection. */
+    static Welcome sendHello(SSLContext tls, int port, Hello hello) throws IOException {
+        try (Socket socket = tls.getSocketFactory().createSocket(RunningCluster.HOST, port)) {
+            socket.setSoTimeout(30_000);
+            writeFrame(socket, hello);
+            return Welcome.parseFrom(readFrame(socket));
+        }
     }
 
     Welcome getWelcome() {
@@ -60,12 +71,14 @@ final class ProtocolConnection implements AutoCloseable {
     /** Repeats {@code request} while it is redirected, as during an election. */
     Response sendRequest(Request.Builder request) throws IOException {
         while (true) {
-            writeFrame(RequestFrame.newBuilder()
-                    .addRequests(request.setCallId(LAST_ID.incrementAndGet()))
-                    .build());
+            writeFrame(
+                    socket,
+                    RequestFrame.newBuilder()
+                            .addRequests(request.setCallId(LAST_ID.incrementAndGet()))
+                            .build());
             ResponseFrame frame;
             do {
-                frame = ResponseFrame.parseFrom(readFrame());
+                frame = ResponseFrame.parseFrom(readFrame(socket));
             } while (frame.getResponsesCount() == 0);
             if (!frame.getResponses(0).hasRedirect()) {
                 return frame.getResponses(0);
@@ -78,12 +91,12 @@ final class ProtocolConnection implements AutoCloseable {
         socket.close();
     }
 
-    private void writeFrame(MessageLite message) throws IOException {
+    private static void writeFrame(Socket socket, MessageLite message) throws IOException {
         new DataOutputStream(socket.getOutputStream()).writeInt(message.getSerializedSize());
         socket.getOutputStream().write(message.toByteArray());
     }
 
-    private byte[] readFrame() throws IOException {
+    private static byte[] readFrame(Socket socket) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         return input.readNBytes(input.readInt());
     }

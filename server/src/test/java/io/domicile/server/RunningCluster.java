@@ -217,9 +217,13 @@ final class RunningCluster {
 
     /** The context's later connections to a port resume the session of its first. */
     SSLContext createSslContext(String user) throws IOException {
+        return createSslContext(user, user.substring(0, 2));
+    }
+
+    SSLContext createSslContext(String user, String serverJurisdiction) throws IOException {
         JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
-                .trustManager(cluster.getFile(user.substring(0, 2) + "-ca.pem").toFile())
+                .trustManager(cluster.getFile(serverJurisdiction + "-ca.pem").toFile())
                 .keyManager(
                         cluster.getFile(user + ".pem").toFile(),
                         cluster.getFile(user + ".key").toFile())

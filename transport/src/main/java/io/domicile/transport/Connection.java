@@ -63,7 +63,7 @@ public final class Connection {
         fragments = new FragmentQueue(channel, !keepsOrder, writer, this::finishFragment);
     }
 
-    static int getFormatVersion(ConnectionKind kind) {
+    public static int getFormatVersion(ConnectionKind kind) {
         return kind == ConnectionKind.CONNECTION_KIND_CLIENT ? FORMAT_VERSION : NODE_FORMAT_VERSION;
     }
 

@@ -25,9 +25,7 @@ public record Identity(String clusterId, String jurisdiction, String region, Rol
             throw new IllegalArgumentException("the certificate's subject is malformed", e);
         }
         String roleName = getAttribute(subject, "OU");
-        Role role = Arrays.stream(Role.values())
-                .filter(each -> each.getRoleName().equals(roleName))
-                .findFirst()
+        Role role = Role.findRole(roleName)
                 .orElseThrow(() -> new IllegalArgumentException("the certificate's OU must be one of "
                         + Arrays.stream(Role.values()).map(Role::getRoleName).toList()));
         return new Identity(

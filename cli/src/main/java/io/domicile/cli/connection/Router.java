@@ -78,14 +78,15 @@ public final class Router implements AutoCloseable {
                         .regions()
                         .getFirst()
                         .name();
+        Function<String, Role> selectRole = name -> directory.selectRole(selectRegion.apply(name), role);
         return new Router(
                 topology,
                 names,
                 entryJurisdiction,
                 name -> configure
-                        .apply(directory.createClientBuilder(selectRegion.apply(name), role))
+                        .apply(directory.createClientBuilder(selectRegion.apply(name), selectRole.apply(name)))
                         .build(),
-                name -> directory.getCredentialFiles(selectRegion.apply(name), role));
+                name -> directory.getCredentialFiles(selectRegion.apply(name), selectRole.apply(name)));
     }
 
     /** Returns a router that owns {@code client} and never leaves its jurisdiction. */

@@ -61,7 +61,11 @@ public final class CertCommand {
     }
 
     static final class IssueOptions extends AuthorityOptions {
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "app, admin, monitor or node.")
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "app, reader, feed, backup, operator, admin, monitor or node.")
         Role role;
 
         @Option(

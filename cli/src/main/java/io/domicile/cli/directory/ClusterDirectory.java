@@ -93,6 +93,22 @@ public record ClusterDirectory(Path root, Topology topology) {
         return CredentialFiles.resolve(getCredentialDirectory(region), role.getRoleName());
     }
 
+    /**
+     * Returns {@code preferred} if the directory has its key. A directory that was handed to one team may have only that
+     * of a lesser role, which is then returned.
+     */
+    public Role selectRole(String region, Role preferred) {
+        return Stream.of(
+                        preferred,
+                        preferred == Role.APP ? Role.READER : Role.OPERATOR,
+                        Role.FEED,
+                        Role.OPERATOR,
+                        Role.READER)
+                .filter(role -> Files.exists(getCredentialFiles(region, role).key()))
+                .findFirst()
+                .orElse(preferred);
+    }
+
     public Topology.Location locateRegion(String region) {
         return locateRegion(topology, region);
     }

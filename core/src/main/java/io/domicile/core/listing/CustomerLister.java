@@ -82,6 +82,14 @@ public final class CustomerLister {
         }
     }
 
+    /** Returns {@code response} with only the digests of the listed customers. */
+    public static Response.Builder removeIds(Response.Builder response) {
+        if (response.hasCustomerList()) {
+            response.getCustomerListBuilder().getEntriesBuilderList().forEach(entry -> entry.clearCustomerId());
+        }
+        return response;
+    }
+
     private static Response.Builder createFailure(FailureCode code, String detail) {
         return Response.newBuilder().setFailure(Requests.createFailure(code, detail));
     }

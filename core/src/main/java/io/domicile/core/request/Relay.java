@@ -7,6 +7,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.RelayedRequest;
@@ -42,14 +43,14 @@ public final class Relay {
         return calls.size() >= settings.maxPendingRequests();
     }
 
-    void send(RemoteReplica leader, Request request, boolean admin, Consumer<Response.Builder> responder) {
+    void send(RemoteReplica leader, Request request, Role role, Consumer<Response.Builder> responder) {
         counters.count(Counter.REQUESTS_RELAYED);
         ReplyTimer timer = new ReplyTimer();
         timer.start(clock.getNowMillis(), TIMEOUT_MILLIS);
         calls.put(++lastCallId, new Call(leader, timer, responder));
         RelayedRequest.Builder relayed = RelayedRequest.newBuilder()
                 .setRequest(request.toBuilder().setCallId(lastCallId).setRelay(false))
-                .setAdmin(admin);
+                .setRole(role.getRoleName());
         leader.sendBulk(PeerMessage.newBuilder().setRelayedRequest(relayed));
     }
 

@@ -145,10 +145,13 @@ public final class RequestHandler {
         } else if (SHARD_COMMANDS.contains(request.getCommandCase())) {
             executeShardCommand(request.toMessage(), role, responder);
         } else if (request.getCommandCase() == Request.CommandCase.LIST_CUSTOMERS) {
+            Consumer<Response.Builder> call = responses.bindCall(responder, request.getCallId());
             lister.receiveRequest(
                     request.toMessage(),
                     request.getRemainingMillis(),
-                    responses.bindCall(responder, request.getCallId()));
+                    role.hasPermission(Permission.READ_FEED)
+                            ? call
+                            : response -> call.accept(CustomerLister.removeIds(response)));
         } else if (request.getCommandCase() == Request.CommandCase.READ_CHANGES) {
             feed.receiveRequest(
                     request.toMessage(),
@@ -171,8 +174,8 @@ public final class RequestHandler {
         }
         if (relay.acceptOnce(from.peer(), relayed.getRequest())) {
             long requesterSession = from.getSession();
-            // The relaying node has checked the role of the sender, which may be a node that writes the catalog.
-            receive(request, relayed.getAdmin() ? Role.NODE : Role.APP, response -> {
+            // A role of a later release has no permission here.
+            receive(request, Role.findRole(relayed.getRole()).orElse(Role.MONITOR), response -> {
                 if (from.getSession() == requesterSession) {
                     from.sendBulk(
                             PeerMessage.newBuilder().setRelayedResponse(response.parseMessage(Response.parser())));
@@ -359,6 +362,9 @@ public final class RequestHandler {
             long sentByteCount = responses.getSentByteCount();
             long readByteCount = executor.getReadByteCount();
             long blockByteCount = executor.getLargeBlockByteCount();
+            if (!role.hasPermission(Permission.REHOME)) {
+                request.keepHome();
+            }
             boolean isDone = executor.execute(customer, request, responder);
             long byteCount =
                     Math.max(responses.getSentByteCount() - sentByteCount, executor.getReadByteCount() - readByteCount);
@@ -381,11 +387,7 @@ public final class RequestHandler {
                 Request relayed = request.toMessage().toBuilder()
                         .setMinSequence(Math.max(request.getMinSequence(), header.getSequence()))
                         .build();
-                relay.send(
-                        leader,
-                        relayed,
-                        role.hasPermission(Permission.OPERATE) || request.readsCustomerChanges(),
-                        responses.bindCall(responder, request.getCallId()));
+                relay.send(leader, relayed, role, responses.bindCall(responder, request.getCallId()));
                 return true;
             }
             counters.count(Counter.REDIRECTS);

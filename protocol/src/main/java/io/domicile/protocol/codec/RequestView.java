@@ -224,6 +224,11 @@ public final class RequestView {
         return clientRegion;
     }
 
+    /** Overrides the decoded field. A copy and {@link #toMessage} still have the sender's value. */
+    public void keepHome() {
+        keepHome = true;
+    }
+
     public boolean getKeepHome() {
         return keepHome;
     }

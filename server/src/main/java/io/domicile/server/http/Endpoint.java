@@ -105,9 +105,11 @@ enum Endpoint {
     Permission getRequiredPermission() {
         return switch (this) {
             case GET_HEALTH, GET_READINESS, GET_METRICS -> Permission.MONITOR;
+            case GET_CUSTOMER -> Permission.LOCATE;
+            case REHOME -> Permission.REHOME;
             // The gateway checks a transaction again, once it knows whether that writes.
-            case GET_CUSTOMER, GET_RECORD, SCAN, TRANSACT -> Permission.READ_DATA;
-            case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS, REHOME -> Permission.ACCESS_DATA;
+            case GET_RECORD, SCAN, TRANSACT -> Permission.READ_DATA;
+            case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, OPEN_FEED, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             case ERASE_CUSTOMER,
                     START_MOVE,

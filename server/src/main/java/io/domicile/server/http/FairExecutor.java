@@ -3,7 +3,7 @@ package io.domicile.server.http;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Limits;
-import io.domicile.protocol.Permission;
+import io.domicile.protocol.Role;
 import io.domicile.server.limits.MemoryBudget;
 import io.domicile.server.limits.ResultSizeEstimate;
 import io.domicile.server.limits.TransferQueue;
@@ -55,8 +55,8 @@ final class FairExecutor implements RequestExecutor {
     @Override
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         long startNanos = System.nanoTime();
-        Permission permission = head.getEndpoint().getRequiredPermission();
-        if (permission != Permission.READ_DATA && permission != Permission.ACCESS_DATA) {
+        if (!Role.APP.hasPermission(head.getEndpoint().getRequiredPermission())
+                || head.getEndpoint().isDiagnostic()) {
             return delegate.executeRequest(caller, head, body);
         }
         if (body.length > MAX_SMALL_BYTES) {

@@ -45,7 +45,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int LINGER_SECONDS = 5;
     private static final String CONSOLE_ADVICE =
-            "run 'domicile console', or restart the browser with a certificate from 'cert issue --role admin': ";
+            "run 'domicile console', or restart the browser with a certificate from 'cert issue --role operator': ";
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Identity caller;
@@ -191,6 +191,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         ErrorCode.PERMISSION_DENIED,
                         (head.getEndpoint() == Endpoint.GET_CONSOLE ? CONSOLE_ADVICE : "")
                                 + caller.role().describeRefusal(exchange.label, permission));
+            }
+            if (!caller.role().hasPermission(Permission.REHOME)) {
+                // The shard sees only this node's role.
+                head.keepHome();
             }
             // HTTP/1.1 gives such a request an empty body, which would replace the value that the caller sent.
             if (head.getEndpoint() == Endpoint.PUT_RECORD

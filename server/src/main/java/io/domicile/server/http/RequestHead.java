@@ -99,6 +99,10 @@ final class RequestHead {
         options = options.withMaxReadBytes(byteCount);
     }
 
+    void keepHome() {
+        options = options.withKeepHome(true);
+    }
+
     RequestOptions getOptions() {
         return options;
     }

@@ -73,11 +73,15 @@ class OpenApiTest {
                             .isEqualTo(
                                     switch (permission) {
                                         case MONITOR -> "monitor";
-                                        case CONNECT, READ_DATA, ACCESS_DATA -> "app";
+                                        case LOCATE -> "reader or operator";
+                                        case READ_DATA -> "reader";
+                                        case ACCESS_DATA -> "app";
+                                        case REHOME -> "app or operator";
+                                        case RESTORE_DATA -> "admin";
                                         case READ_FEED -> "feed";
-                                        case WRITE_CATALOG, BACK_UP ->
+                                        case CONNECT, LIST_DIGESTS, BACK_UP, WRITE_CATALOG ->
                                             throw new AssertionError("no endpoint may need " + permission);
-                                        case OPERATE -> "admin";
+                                        case OPERATE -> "operator";
                                     });
                     assertThat(operation.get("responses").has("403"))
                             .as("403 of %s, which any revoked user gets", path)

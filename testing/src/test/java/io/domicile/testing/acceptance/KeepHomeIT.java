@@ -32,7 +32,8 @@ class KeepHomeIT {
         Path importFile = Files.writeString(
                 directory.resolve("input.jsonl"),
                 "{\"customer\": \"us:keep-home-import\", \"key\": \"key\", \"value\": \"imported\"}");
-        try (DomicileClient connection = CLUSTER.openClient("us-1")) {
+        try (DomicileClient connection = CLUSTER.openClient("us-1");
+                DomicileClient reader = CLUSTER.openClient("us-1", "reader")) {
             BlockingClient client = connection.asBlocking();
             addSender(
                     "import",
@@ -50,6 +51,14 @@ class KeepHomeIT {
             addHttpRequest("http-scan", "GET", "/records");
             addHttpRequest("http-transact", "POST", "/transactions", "--data-binary", transaction);
             addSender("java", id -> client.get(id, "key", RequestOptions.DEFAULT.withKeepHome(true)));
+            addSender("reader", id -> reader.asBlocking().get(id, "key"));
+            Curl readerCurl = new Curl(CLUSTER, "us-1", "reader");
+            addSender(
+                    "http-reader",
+                    id -> assertThat(readerCurl
+                                    .sendRequest("GET", id + "/records/key")
+                                    .status())
+                            .isEqualTo(200));
             // Its streak starts last, so every other one is long enough when this home moves.
             sendersByCustomer.put(CONTROL_ID, id -> client.get(id, "key"));
             for (String customerId : sendersByCustomer.keySet()) {

@@ -27,6 +27,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             NodeCapacityIT.class,
             ConcurrentExportIT.class,
             KeepHomeIT.class,
+            RolesIT.class,
             DocumentationIT.class);
 
     @Override

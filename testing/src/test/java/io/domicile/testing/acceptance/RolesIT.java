@@ -1,0 +1,108 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the command line with a copy of the cluster directory that has the credentials of one role. */
+class RolesIT {
+    private static final String SECRET = "roles-secret";
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void operatorRunsTheClusterWithoutContents() throws IOException {
+        String customerId = createCustomer("eu:roles-operator");
+        copyCredentials("operator");
+
+        for (String command : List.of(
+                "status",
+                "node list",
+                "node check-restart eu-1-0 --wait",
+                "disk list",
+                "history",
+                "cert list-revoked",
+                "customer list --region eu-1",
+                "transaction check --since 2020-01-01T00:00:00Z",
+                "customer show " + customerId,
+                "customer rehome " + customerId + " --home eu-2",
+                "customer move " + customerId + " --home us-1 --wait",
+                "move list")) {
+            assertThat(runCommand(command).requireSuccess().stdout())
+                    .as(command)
+                    .doesNotContain(SECRET);
+        }
+        assertThat(runCommand("customer list --region us-1").requireSuccess().stdout())
+                .isNotEmpty()
+                .doesNotContain(customerId);
+        for (String command : List.of("get %s key", "scan %s", "put %s key 1", "export %s", "customer changes %s")) {
+            assertDenied(command.formatted(customerId) + " --region us-1");
+        }
+        runCommand("customer erase " + customerId + " --wait").requireSuccess();
+    }
+
+    @Test
+    void readerChangesNothing() throws IOException {
+        String customerId = createCustomer("eu:roles-reader");
+        copyCredentials("reader");
+
+        for (String command : List.of("get %s key", "scan %s", "export %s")) {
+            assertThat(runCommand(command.formatted(customerId))
+                            .requireSuccess()
+                            .stdout())
+                    .contains(SECRET);
+        }
+        for (String command : List.of(
+                "put %s key 1",
+                "delete %s key",
+                "customer create %s-2",
+                "customer rehome %s --home eu-2",
+                "customer erase %s",
+                "node list")) {
+            assertDenied(command.formatted(customerId));
+        }
+    }
+
+    private static String createCustomer(String customerId) {
+        CLUSTER.runCommand("customer", "create", customerId).requireSuccess();
+        CLUSTER.runCommand("put", customerId, "key", SECRET).requireSuccess();
+        return customerId;
+    }
+
+    private void copyCredentials(String role) throws IOException {
+        Files.copy(CLUSTER.getDirectory().resolve("cluster.json"), directory.resolve("cluster.json"));
+        for (String region : (Iterable<String>) CLUSTER.readStatus().required("credentials")::fieldNames) {
+            Path target =
+                    Files.createDirectories(directory.resolve("credentials").resolve(region));
+            for (String field : List.of("ca", "cert", "key")) {
+                Path file = CLUSTER.getCredentialFile(region, role, field);
+                Files.copy(file, target.resolve(file.getFileName()));
+            }
+        }
+    }
+
+    private void assertDenied(String command) {
+        CommandResult result = runCommand(command);
+        assertThat(result.exitCode()).as(command).isNotZero();
+        assertThat(result.stdout() + result.stderr())
+                .as(command)
+                .contains("permission_denied")
+                .doesNotContain(SECRET);
+    }
+
+    private CommandResult runCommand(String command) {
+        return CommandResult.runInProcess(Stream.concat(Stream.of(command.split(" ")), Stream.of("--dir=" + directory))
+                .toArray(String[]::new));
+    }
+}
