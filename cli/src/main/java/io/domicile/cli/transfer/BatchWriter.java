@@ -13,16 +13,19 @@ import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Topology;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Writes one batch of an import, and creates its customer if that is missing. Thread-safe. */
 class BatchWriter {
     private final Router router;
+    private final ForeignCreator foreignCreator;
 
     /** Locating a region merges the clients' maps, which costs more than a small batch. */
     private final Map<String, Topology.Location> locationsByHome = new ConcurrentHashMap<>();
 
-    BatchWriter(Router router) {
+    BatchWriter(Router router, ForeignCreator foreignCreator) {
         this.router = router;
+        this.foreignCreator = foreignCreator;
     }
 
     /** Offers the batch's jurisdiction to the router. Call it in the order of the lines, which writes do not keep. */
@@ -46,12 +49,25 @@ class BatchWriter {
             Retries.sendRequest(
                     () -> router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())));
         } else {
-            // No hint is followed: the line says in which jurisdiction its contents belong.
-            String jurisdiction = locateHome(home).jurisdiction().name();
-            Retries.sendRequest(() -> {
-                DomicileClient client = router.getClient(jurisdiction);
-                return createAndWrite(client, batch, resolveHome(home, client.getTopology()));
-            });
+            writeAtHome(batch, home);
+        }
+    }
+
+    /** No hint is followed: the line says in which jurisdiction its contents belong. */
+    private void writeAtHome(Batch batch, String home) {
+        String customerId = batch.target().customerId();
+        String jurisdiction = locateHome(home).jurisdiction().name();
+        DomicileClient client = Retries.sendRequest(() -> router.getClient(jurisdiction));
+        Supplier<Batch> write = () -> createAndWrite(client, batch, resolveHome(home, client.getTopology()));
+        try {
+            Retries.sendRequest(write);
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.WRONG_JURISDICTION || jurisdiction.equals(Router.getIssuer(customerId))) {
+                throw e;
+            }
+            // Another batch of the customer may have created it meanwhile, so the write is repeated in any case.
+            foreignCreator.createIfMissing(customerId, resolveHome(home, client.getTopology()));
+            Retries.sendRequest(write);
         }
     }
 

@@ -79,7 +79,7 @@ public final class CustomerRestorer {
 
     private void readBatches(Console console, Path exportFile, Consumer<ImportWindow.Batch> consumer)
             throws IOException {
-        try (InputStream export = console.openInput(exportFile)) {
+        try (InputStream export = Decompression.openInput(console, exportFile)) {
             LineReader input = new LineReader(export, ImportWindow.MAX_LINE_BYTES);
             for (ImportWindow window = ImportWindow.read(input); !window.isEmpty(); window = ImportWindow.read(input)) {
                 if (!window.rejections().isEmpty()) {

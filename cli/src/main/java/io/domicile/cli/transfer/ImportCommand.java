@@ -3,6 +3,7 @@ package io.domicile.cli.transfer;
 import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
+import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -33,7 +34,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     private final Console console;
 
-    @Parameters(paramLabel = "FILE", description = "The input; - for stdin.")
+    @Parameters(paramLabel = "FILE", description = "The input, which may be compressed; - for stdin.")
     private Path inputFile;
 
     @Option(
@@ -51,14 +52,15 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (InputStream stream = console.openInput(inputFile);
-                FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
+        try (FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
+                InputStream stream = Decompression.openInput(console, inputFile);
                 Router router = connection.connectForContents(TransferProgress::configureClient);
+                ForeignCreator foreignCreator = new ForeignCreator(() -> connection.connect(Role.ADMIN));
                 ExecutorService executor = Executors.newFixedThreadPool(
                         CONCURRENT_BATCHES, Thread.ofVirtual().factory())) {
             LineReader input = new LineReader(stream, ImportWindow.MAX_LINE_BYTES);
             TransferProgress progress = new TransferProgress(console, "imported", checkpointFile, router, input);
-            new Importer(new BatchWriter(router), executor, progress).importLines(input);
+            new Importer(new BatchWriter(router, foreignCreator), executor, progress).importLines(input);
             console.printResult(progress.getSummary(), progress::formatSummary);
             progress.requireNoRejection();
         }

@@ -14,10 +14,12 @@ import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCount, long inputChecksum) {
     /** A value of the largest size fits even if every byte is a six-character escape. */
     static final int MAX_LINE_BYTES = 7 * Limits.MAX_VALUE_BYTES;
+
+    private static final Pattern ELEMENT_SEPARATOR = Pattern.compile("}\\s*,\\s*\\{");
 
     private static final int MAX_WINDOW_LINES = 32_768;
     private static final int MAX_WINDOW_BYTES = 32 << 20;
@@ -68,6 +72,9 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             @Nullable Operation operation,
             int byteCount) implements ParsedLine {}
 
+    /** A line with only a bracket of a JSON array. */
+    private record Bracket() implements ParsedLine {}
+
     private record BadLine(Rejection rejection) implements ParsedLine {}
 
     /** Reads the next window. At the end of the input, it has no batch and no rejection. */
@@ -79,6 +86,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         for (ParsedLine line :
                 readLines(input).parallelStream().map(ImportWindow::parseLine).toList()) {
             switch (line) {
+                case Bracket _ -> {}
                 case BadLine bad -> rejections.add(bad.rejection());
                 case Entry entry -> {
                     Target target = entry.target();
@@ -123,12 +131,16 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
     }
 
-    private static Entry parseEntry(LineReader.Line line) {
+    private static ParsedLine parseEntry(LineReader.Line line) {
         byte[] bytes = line.bytes();
         if (bytes == null) {
             throw new CommandException(CommandException.TOO_LARGE, "the line exceeds " + MAX_LINE_BYTES + " bytes");
         }
-        RecordLine fields = parseFields(bytes);
+        byte[] element = trimArraySyntax(bytes);
+        if (element.length == 0) {
+            return new Bracket();
+        }
+        RecordLine fields = parseFields(element, bytes);
         Target target = new Target(fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()));
         requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
         String key = fields.key();
@@ -144,16 +156,26 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         return new Entry(target, line.number(), key, Operation.put(key, value), value.size());
     }
 
-    private static RecordLine parseFields(byte[] bytes) {
+    /** Database shells print a JSON array with one element per line. */
+    private static byte[] trimArraySyntax(byte[] line) {
+        int start = line[0] == '[' ? 1 : 0;
+        int end = line[line.length - 1] == ',' || line[line.length - 1] == ']' ? line.length - 1 : line.length;
+        return end - start == line.length ? line : Arrays.copyOfRange(line, start, end);
+    }
+
+    private static RecordLine parseFields(byte[] element, byte[] line) {
         try {
-            return StrictJson.parse(bytes, RecordLine.class);
+            return StrictJson.parse(element, RecordLine.class);
         } catch (InvalidJsonException e) {
+            String text = new String(element, StandardCharsets.ISO_8859_1).strip();
             requireArgument(
-                    new String(bytes, StandardCharsets.ISO_8859_1)
-                            .stripLeading()
-                            .startsWith("{"),
-                    "the line is not exactly one JSON object; 'import' reads JSON Lines, not CSV or a JSON array");
-            requireArgument(ByteString.copyFrom(bytes).isValidUtf8(), LineReader.ENCODING_ADVICE);
+                    text.startsWith("{")
+                            && !text.equals("{")
+                            && (line[0] != '['
+                                    || !ELEMENT_SEPARATOR.matcher(text).find()),
+                    "the line is not exactly one JSON object; 'import' reads JSON Lines, not CSV, indented JSON or a"
+                            + " JSON array on one line");
+            requireArgument(ByteString.copyFrom(element).isValidUtf8(), LineReader.ENCODING_ADVICE);
             throw e;
         }
     }
@@ -166,7 +188,9 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             throw CommandException.createInvalidArgument("a record needs exactly one of 'value' and 'value_base64'");
         }
         try {
-            return Contents.copyOf(Base64.getDecoder().decode(fields.valueBase64()));
+            // PostgreSQL and MySQL break base64 into lines. The MIME decoder would skip every other character too.
+            return Contents.copyOf(Base64.getDecoder()
+                    .decode(fields.valueBase64().replace("\n", "").replace("\r", "")));
         } catch (IllegalArgumentException quotesContents) {
             throw CommandException.createInvalidArgument("field 'value_base64' is not valid base64");
         }

@@ -1,5 +1,6 @@
 package io.domicile.cli.transfer;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.domicile.server.json.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param version written by an export and ignored by an import, because the cluster assigns versions
  * @param pinned if true, the customer is pinned to {@code home}
  */
-@RefusesNull
+@RefusesNull(except = {"value", "value_base64", "version", "pinned"})
+@JsonIgnoreProperties("_id") // mongoexport writes it in every line.
 record RecordLine(
         String customer,
         @Nullable String home,

@@ -8,16 +8,21 @@ import io.domicile.client.Contents;
 import io.domicile.client.Operation;
 import io.domicile.protocol.Limits;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportWindowTest {
     private static final String VALID_LINE = createLine("a", "1");
@@ -48,6 +53,10 @@ class ImportWindowTest {
             {"customer": "eu:1", "home": null, "key": "k", "value": "secret"}     | 'home' is null
             {"customer": "eu:1", "key": "secret", "value": 5}                     | must be a string
             {"customer": "eu:1", "key": "\\ud800", "value": "secret"}             | unpaired surrogate
+            {"customer": "eu:1", "key": "secret", "value": null}                  | exactly one of
+            {                                                                     | indented JSON
+            [{"customer": "eu:1", "key": "secret"}, {"customer": "eu:1"}]         | array on one line
+            eu:1,k,secret                                                         | not CSV
             """)
     void rejectsOnlyTheBadLineAndQuotesNoContents(String line, String expectedDetail) throws IOException {
         ImportWindow window = readWindow(VALID_LINE + "\n" + line + "\n" + createLine("b", "2"));
@@ -109,6 +118,46 @@ class ImportWindowTest {
         assertThat(window.batches())
                 .extracting(batch -> batch.operations().size())
                 .containsExactly(128, 128, 44);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[{'customer':'eu:1','key':'a','value':'abcdef'},\n{'customer':'eu:1','key':'b','value':'2'}]",
+                "[\n  {'customer':'eu:1','key':'a','value':'abcdef'},\n  {'customer':'eu:1','key':'b','value':'2'}\n]\n",
+                "{'_id':{'$oid':'65'},'customer':'eu:1','key':'a','value':'abcdef'}\n"
+                        + "{'_id':7,'customer':'eu:1','key':'b','value':'2'}",
+                "{'customer':'eu:1','key':'a','value':null,'value_base64':'YWJj\\nZGVm','version':null}\n"
+                        + "{'customer':'eu:1','key':'b','value':'2','value_base64':null,'pinned':null}"
+            })
+    void readsLinesAsOtherDatabasesWriteThem(String text) throws IOException {
+        ImportWindow window = readWindow(text.replace('\'', '"'));
+
+        assertThat(window.rejections()).isEmpty();
+        assertThat(window.batches().getFirst().operations())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(
+                        Operation.put("a", Contents.ofUtf8("abcdef")), Operation.put("b", Contents.ofUtf8("2")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gz", "bzip2", "xz", "zstd", "lz4-framed"})
+    void readsAllMembersOfCompressedInputAndRefusesTruncatedInput(String format) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        for (String key : List.of("a", "b")) {
+            try (OutputStream member = new CompressorStreamFactory().createCompressorOutputStream(format, file)) {
+                member.write((createLine(key, "1") + "\n").getBytes(StandardCharsets.UTF_8));
+            }
+        }
+
+        assertThat(readCompressedWindow(file.toByteArray()).batches().getFirst().keys())
+                .containsExactly("a", "b");
+        assertThatThrownBy(() -> readCompressedWindow(Arrays.copyOf(file.toByteArray(), file.size() - 12)))
+                .hasMessageContaining("compression is truncated or damaged");
+    }
+
+    private static ImportWindow readCompressedWindow(byte[] file) throws IOException {
+        return ImportWindow.read(new LineReader(Decompression.decompress(new ByteArrayInputStream(file)), 1024));
     }
 
     @Test

@@ -84,7 +84,7 @@ class ImporterTest {
     @Test
     void resolvesHomeInReplacedRegion() {
         try (Router router = createRouter()) {
-            BatchWriter writer = new BatchWriter(router);
+            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter));
             assertThat(writer.resolveHome("former-2", router.getTopology())).isEqualTo("eu-2");
             assertThat(writer.resolveHome("eu-2", createTopology("newer-")))
                     .as("with an outdated directory")
@@ -118,7 +118,7 @@ class ImporterTest {
                     new PrintStream(errorOutput, true, StandardCharsets.UTF_8));
             TransferProgress progress =
                     new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
-            BatchWriter writer = new BatchWriter(router) {
+            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter)) {
                 @Override
                 void writeBatch(Batch batch) {
                     batchConsumer.accept(batch);

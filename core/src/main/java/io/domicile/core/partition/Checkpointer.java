@@ -35,6 +35,9 @@ public final class Checkpointer {
     /** Requests within this time share one checkpoint or purge. */
     static final long MIN_INTERVAL_MILLIS = 900;
 
+    /** Only checkpoints release the space of deleted records, so with few writes they follow this interval. */
+    public static final long MAX_INTERVAL_MILLIS = 60_000;
+
     /** After a start, a truncation waits this long for the unapplied entries to become few. */
     static final long MAX_REPLAY_WAIT_MILLIS = 30_000;
 
@@ -109,6 +112,9 @@ public final class Checkpointer {
 
     private long nextCheckpointMillis;
 
+    /** The last time at which the store had no unsaved change, or a checkpoint ran. */
+    private long dirtySinceMillis;
+
     /** The unapplied entries have not been few since the start. */
     private boolean replaying = true;
 
@@ -143,6 +149,7 @@ public final class Checkpointer {
         this.retention = retention;
         scheduler.enableDeferral(
                 loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
+        dirtySinceMillis = clock.getNowMillis();
         replayDeadlineMillis = clock.getNowMillis() + MAX_REPLAY_WAIT_MILLIS;
     }
 
@@ -185,6 +192,11 @@ public final class Checkpointer {
     }
 
     public void tick() {
+        if (checkpointRunning || store.getDirtyBytes() == 0) {
+            dirtySinceMillis = clock.getNowMillis();
+        } else if (clock.getNowMillis() - dirtySinceMillis >= MAX_INTERVAL_MILLIS && checkpointWaiters.isEmpty()) {
+            requestCheckpoint(() -> {});
+        }
         boolean truncates = mayTruncateLog();
         // On a full disk, copies that do not fit would block the log, and so every vote and commit.
         if (!checkpointRunning

@@ -66,8 +66,8 @@ public final class ShardHealth {
         diskFull = !hasCapacity();
         if (diskFull && !wasFull) {
             LOG.error(
-                    "{}: the data volume has too little free space, so the shard accepts no writes; enlarge the"
-                            + " volume, and never delete files in the data directory",
+                    "{}: the data volume has too little free space, or the process too few free file descriptors, so"
+                            + " the shard accepts no writes; enlarge the volume or the limit of open files, and never delete files in the data directory",
                     shard);
         } else if (wasFull && !diskFull) {
             LOG.info("{}: the data volume has free space again", shard);

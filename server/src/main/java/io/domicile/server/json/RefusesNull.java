@@ -11,4 +11,7 @@ import java.lang.annotation.Target;
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
-public @interface RefusesNull {}
+public @interface RefusesNull {
+    /** The paths of the fields in which a null means that the field is absent. */
+    String[] except() default {};
+}

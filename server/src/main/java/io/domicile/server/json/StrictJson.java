@@ -34,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,9 @@ public final class StrictJson {
         Reader reader = new InputStreamReader(text.substring(offset).newInput(), StandardCharsets.UTF_8);
         T value;
         String nullPath;
-        try (NullDetectingParser parser = new NullDetectingParser(mapper.createParser(reader))) {
+        RefusesNull nullPolicy = type.getAnnotation(RefusesNull.class);
+        List<String> ignoredPaths = nullPolicy == null ? List.of() : List.of(nullPolicy.except());
+        try (NullDetectingParser parser = new NullDetectingParser(mapper.createParser(reader), ignoredPaths)) {
             value = mapper.readValue(parser, type);
             nullPath = parser.getFirstNullPath();
         } catch (IOException e) {
@@ -111,7 +114,7 @@ public final class StrictJson {
         if (value == null) {
             throw new InvalidJsonException("the document must be exactly one JSON object", false);
         }
-        if (nullPath != null && type.isAnnotationPresent(RefusesNull.class)) {
+        if (nullPath != null && nullPolicy != null) {
             throw new InvalidJsonException("field '" + nullPath + "' is null; give it a value or omit it", false);
         }
         return value;

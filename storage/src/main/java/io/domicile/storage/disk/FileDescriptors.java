@@ -17,46 +17,55 @@ public final class FileDescriptors {
 
     private static final UnixOperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-    private static final long LIMIT = SYSTEM.getMaxFileDescriptorCount();
 
-    /** Segments leave these to handshakes, links and files that are open briefly. */
-    private static final long RESERVED_FROM_SEGMENTS = LIMIT / 8;
+    /** Segments leave this fraction of the limit to handshakes, links and files that are open briefly. */
+    private static final int SEGMENT_RESERVE_DIVISOR = 8;
 
-    private static final long RESERVED_FROM_CLIENTS = LIMIT / 4;
+    private static final int CLIENT_RESERVE_DIVISOR = 4;
 
     private static final AtomicBoolean IS_MEASURING = new AtomicBoolean();
-    private static volatile long freeCount = LIMIT;
-    private static volatile long expiryNanos = System.nanoTime();
+    private static volatile Measurement latest = measureDescriptors(getLimit());
+
+    private record Measurement(long limit, long freeCount, long expiryNanos) {}
 
     private FileDescriptors() {}
 
+    /** Another process can change the limit at any time. */
     public static long getLimit() {
-        return LIMIT;
+        return SYSTEM.getMaxFileDescriptorCount();
     }
 
     /** Returns how many connections of clients must close, so that further segments can be opened. */
     public static long getShortageCount() {
-        return Math.max(0, RESERVED_FROM_CLIENTS - getFreeCount());
+        Measurement measurement = getMeasurement();
+        return Math.max(0, measurement.limit / CLIENT_RESERVE_DIVISOR - measurement.freeCount);
     }
 
     /** Returns the size of the further segments that the process may open. */
     static long getUsableBytes() {
-        return Math.max(0, getFreeCount() - RESERVED_FROM_SEGMENTS) * BYTES_PER_DESCRIPTOR;
+        Measurement measurement = getMeasurement();
+        return Math.max(0, measurement.freeCount - measurement.limit / SEGMENT_RESERVE_DIVISOR) * BYTES_PER_DESCRIPTOR;
     }
 
-    private static long getFreeCount() {
-        long startNanos = System.nanoTime();
-        if (startNanos - expiryNanos >= 0 && !IS_MEASURING.getAndSet(true)) {
-            freeCount = measureFreeCount();
-            expiryNanos = startNanos + LIMIT * VALIDITY_NANOS_PER_DESCRIPTOR;
+    private static Measurement getMeasurement() {
+        long limit = getLimit();
+        Measurement previous = latest;
+        if ((limit != previous.limit || System.nanoTime() - previous.expiryNanos >= 0)
+                && !IS_MEASURING.getAndSet(true)) {
+            latest = measureDescriptors(limit);
             IS_MEASURING.set(false);
         }
-        return freeCount;
+        return latest;
     }
 
-    private static long measureFreeCount() {
+    private static Measurement measureDescriptors(long limit) {
+        return new Measurement(
+                limit, measureFreeCount(limit), System.nanoTime() + limit * VALIDITY_NANOS_PER_DESCRIPTOR);
+    }
+
+    private static long measureFreeCount(long limit) {
         try {
-            return LIMIT - SYSTEM.getOpenFileDescriptorCount();
+            return limit - SYSTEM.getOpenFileDescriptorCount();
         } catch (InternalError noDescriptorForListing) {
             return 0;
         }

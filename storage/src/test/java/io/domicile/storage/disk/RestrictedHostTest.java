@@ -3,6 +3,7 @@ package io.domicile.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ class RestrictedHostTest {
     Path directory;
 
     /** The child process. It opens up to a number of files, each extended and then reserved again, until the disk is full. */
-    static void main(String[] arguments) throws InterruptedException {
+    static void main(String[] arguments) throws InterruptedException, IOException {
         FileDisk disk = new FileDisk(Path.of(arguments[0]), Runnable::run, _ -> {});
         List<DiskFile> files = new ArrayList<>();
         while (files.size() < Integer.parseInt(arguments[1])) {
@@ -32,6 +33,11 @@ class RestrictedHostTest {
             }
             files.add(disk.openFile(name));
             Thread.sleep(1);
+            if (files.size() == Integer.getInteger("fileCountAtLowerLimit", 0)) {
+                new ProcessBuilder("prlimit", "--nofile=256", "--pid=" + ProcessHandle.current().pid())
+                        .start()
+                        .waitFor();
+            }
         }
         disk.syncDirectory();
         System.out.print("opened " + files.size());
@@ -51,6 +57,12 @@ class RestrictedHostTest {
     @Test
     void isFullBeforeTheFileDescriptorsAreExhausted() throws Exception {
         assertThat(runChild(1_000, "sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"))
+                .containsPattern("opened [12]\\d\\d$");
+    }
+
+    @Test
+    void isFullBeforeALimitThatWasLoweredAfterTheStart() throws Exception {
+        assertThat(runChild(1_000, "env", "JAVA_TOOL_OPTIONS=-DfileCountAtLowerLimit=50"))
                 .containsPattern("opened [12]\\d\\d$");
     }
 

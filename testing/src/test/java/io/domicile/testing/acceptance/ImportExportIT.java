@@ -8,6 +8,7 @@ import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,7 @@ class ImportExportIT {
     @Test
     void reportsBadLinesByNumberAndStoresNothingInTheWrongJurisdiction() throws IOException {
         Curl admin = new Curl(CLUSTER, "us-1", "admin");
+        admin.createCustomer("us:never-moved");
         admin.createCustomer("us:moved");
         admin.moveCustomer("us:moved", "br-1");
         Marker refused = new Marker(2, Marker.Field.VALUE);
@@ -101,6 +104,35 @@ class ImportExportIT {
                         line -> assertThat(line).contains("br-1", "accepted"),
                         line -> assertThat(line).contains("br-1", "followed"),
                         line -> assertThat(line).isEqualTo("{\"customer\":\"us:empty\",\"home\":\"us-3\"}"));
+    }
+
+    @Test
+    void createsMissingCustomersWhoseHomeIsAbroadFromCompressedExport() throws IOException {
+        Marker marker = new Marker(91, Marker.Field.VALUE);
+        List<String> customerIds =
+                IntStream.range(0, 300).mapToObj(index -> "eu:abroad-" + index).toList();
+        List<String> lines = customerIds.stream()
+                .map(customerId -> formatLine(customerId, "br-2", "key", marker.getText()))
+                .toList();
+        Path file = directory.resolve("export.jsonl.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write(String.join("\n", lines).getBytes(StandardCharsets.UTF_8));
+        }
+        // As an interrupted run leaves it.
+        try (DomicileClient client = CLUSTER.openClient("eu-1")) {
+            client.asBlocking()
+                    .createCustomer(
+                            customerIds.getFirst(), "eu-1", RequestOptions.withIdempotencyKey("import/create/br-2"));
+        }
+
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+        Path idFile = Files.write(directory.resolve("ids"), customerIds);
+        String exported = CLUSTER.runCommand("export", "--customers-from", idFile.toString())
+                .requireSuccess()
+                .stdout();
+        assertThat(exported.replaceAll(",\"version\":\\d+", "").lines()).containsExactlyElementsOf(lines);
+        assertThat(CLUSTER.findMarkers("eu")).doesNotContain(marker);
     }
 
     @Test
