@@ -34,7 +34,10 @@ class RestrictedHostTest {
             files.add(disk.openFile(name));
             Thread.sleep(1);
             if (files.size() == Integer.getInteger("fileCountAtLowerLimit", 0)) {
-                new ProcessBuilder("prlimit", "--nofile=256", "--pid=" + ProcessHandle.current().pid())
+                new ProcessBuilder(
+                                "prlimit",
+                                "--nofile=256",
+                                "--pid=" + ProcessHandle.current().pid())
                         .start()
                         .waitFor();
             }
