@@ -24,7 +24,13 @@ Samples are those of the reader in a 22 s profile at 1 ms. The runs were not alt
 
 Key lookups alone gained nothing, because the lookup of the id then sorted the unsaved changes. No run had the feed disabled, so its cost in CPU time and device bytes is unknown.
 
-## Open fault
+## One time for a jurisdiction
 
-Cuts wait for the partition with the lowest time. In seed 143, two partitions on disjoint nodes have median clocks 8,147 s apart, so no first cut arrives.
-Sharing the time between a node's shards does not reach that case. The highest time must travel between all nodes, perhaps through the catalog.
+Cuts wait for the partition with the lowest time. In seed 143, two partitions on disjoint nodes had median clocks 8,147 s apart, so no first cut arrived.
+
+| Option | Result |
+|---|---|
+| The shards of a node share their counter | Built first. It does not reach partitions without a common node: 9 of under 400 seeds with a feed still failed. Removed. |
+| A reader passes the highest time of its cursor | Not built. It misses other ranges, and an edited cursor could move the time of a jurisdiction. |
+| Each node's report to the catalog carries the time | Not built. It would stop with the reports on a full disk. |
+| Each ticking shard exchanges its counter with the catalog's leader | Chosen. Two requests per second and shard while a feed is read, and none otherwise. |

@@ -14,6 +14,7 @@ import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.DueCustomerFinder;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Role;
@@ -22,11 +23,12 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.RelayedBorderMessage;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.protocol.wire.SharedTime;
 import io.domicile.storage.schedule.BackgroundWork;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -132,9 +134,18 @@ public final class Shard {
         }
     }
 
-    /** Lets the shards of a node share their highest hybrid time: {@code nodeTime} adds a time, and returns the maximum. */
-    public void setNodeTime(LongUnaryOperator nodeTime) {
-        components.tickProposer.setNodeTime(nodeTime);
+    /** Returns the request that the host should send now, or null. It calls this every {@link TimeExchange#INTERVAL_MILLIS}. */
+    public @Nullable Request pollTimeRequest() {
+        return components.tickProposer.isTicking()
+                ? TimeExchange.createRequest(
+                        components.hybridClock,
+                        components.localShard.getJurisdiction().name())
+                : null;
+    }
+
+    /** Takes the answer to {@link #pollTimeRequest}. */
+    public void receiveSharedTime(SharedTime answer) {
+        TimeExchange.adoptTime(components.hybridClock, answer);
     }
 
     /** Runs the timers. The host calls it every {@link #TICK_MILLIS}. */

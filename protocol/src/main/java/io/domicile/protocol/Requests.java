@@ -98,6 +98,7 @@ public final class Requests {
             case LIST_CUSTOMERS -> Permission.LIST_DIGESTS;
             case READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             case EXCHANGE_ERASURES -> Permission.BACK_UP;
+            case SHARE_TIME -> Permission.WRITE_CATALOG;
             case START_MOVE,
                     GET_MOVE,
                     ABORT_MOVE,

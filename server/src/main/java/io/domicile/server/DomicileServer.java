@@ -53,7 +53,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -267,7 +266,6 @@ public final class DomicileServer implements AutoCloseable {
                 new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
         logs.startRecovery(directory, setup.diskDecorator, metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
-        AtomicLong nodeTime = new AtomicLong();
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {
             LinkContext links = new LinkContext(
@@ -280,7 +278,7 @@ public final class DomicileServer implements AutoCloseable {
                     leases);
             opening.add(CompletableFuture.supplyAsync(
                     () -> new ShardRunner(
-                            setup, directory, logs, holder.getTopology(), links, auditor, metrics, nodeTime, idSample),
+                            setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
                     links.loop()));
         }
         CompletionException failure = null;
@@ -376,6 +374,7 @@ public final class DomicileServer implements AutoCloseable {
         gossip.start();
         timers.startRetirements(admin, monitor);
         shards.forEach(shard -> timers.startWorkAgent(shard, client));
+        shards.forEach(shard -> timers.startTimeExchange(shard, client));
         timers.start(
                 catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory(), List.copyOf(shards)),

@@ -6,6 +6,7 @@ import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.catalog.CatalogHost;
 import io.domicile.core.catalog.CatalogStore;
+import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.wire.Response;
@@ -18,10 +19,12 @@ import io.domicile.storage.disk.FileDescriptors;
 import java.io.File;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,20 +83,35 @@ final class NodeTimers implements AutoCloseable {
         executor.scheduleWithFixedDelay(confirmation::pollFiles, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void startWorkAgent(ShardRunner shard, DomicileClient client) {
         WorkAgent agent = new WorkAgent(
                 client.getJurisdiction(),
                 request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult));
-        AtomicBoolean isPolling = new AtomicBoolean();
+        scheduleRounds(
+                WorkAgent.TICK_MILLIS,
+                () -> shard.pollDueCustomers(agent.getFreeTaskCount()).thenAccept(agent::startWork));
+    }
+
+    void startTimeExchange(ShardRunner shard, DomicileClient client) {
+        scheduleRounds(
+                TimeExchange.INTERVAL_MILLIS,
+                () -> shard.pollTimeRequest()
+                        .thenCompose(request -> request.isEmpty()
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : OperatorCalls.sendRequest(client, request.get())
+                                        .thenAccept(response -> shard.receiveSharedTime(response.getSharedTime()))));
+    }
+
+    /** Skips a round while the previous one runs, and ignores failed ones. */
+    @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
+    private void scheduleRounds(long intervalMillis, Supplier<CompletableFuture<Void>> round) {
+        AtomicBoolean isRunning = new AtomicBoolean();
         Runnable tick = () -> {
-            if (!isPolling.getAndSet(true)) {
-                shard.pollDueCustomers(agent.getFreeTaskCount())
-                        .thenAccept(agent::startWork)
-                        .whenComplete((_, _) -> isPolling.set(false));
+            if (!isRunning.getAndSet(true)) {
+                round.get().whenComplete((_, _) -> isRunning.set(false));
             }
         };
-        executor.scheduleWithFixedDelay(tick, 0, WorkAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(tick, 0, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -16,8 +16,10 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardStatus;
+import io.domicile.protocol.wire.SharedTime;
 import io.domicile.server.audit.RequestAuditor;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.ProcessMeter;
@@ -33,11 +35,11 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,7 +97,6 @@ final class ShardRunner implements ShardInput {
             LinkContext links,
             RequestAuditor auditor,
             NodeMetrics metrics,
-            AtomicLong nodeTime,
             @Nullable CustomerIdSample idSample) {
         this.metrics = metrics;
         shardIndex = links.shardIndex();
@@ -143,7 +144,6 @@ final class ShardRunner implements ShardInput {
             if (idSample != null) {
                 idSample.addStoredCustomers(storage.store());
             }
-            shard.setNodeTime(time -> nodeTime.accumulateAndGet(time, Math::max));
             if (directory.isUnverified()) {
                 shard.markUnverified();
             }
@@ -214,6 +214,14 @@ final class ShardRunner implements ShardInput {
 
     CompletableFuture<List<WorkAgent.DueCustomer>> pollDueCustomers(int maxCount) {
         return callOnLoop(() -> shard.pollDueCustomers(maxCount));
+    }
+
+    CompletableFuture<Optional<Request>> pollTimeRequest() {
+        return callOnLoop(() -> Optional.ofNullable(shard.pollTimeRequest()));
+    }
+
+    void receiveSharedTime(SharedTime answer) {
+        postEvent(() -> shard.receiveSharedTime(answer));
     }
 
     /** Passes a durable topology to the shard, before any event that is posted later. */

@@ -82,6 +82,7 @@ class RoleTest extends ClusterFixture {
             entry("get_shard_status", "operator"),
             entry("retire_disk", "operator"),
             entry("force_rebuild", "operator"),
+            entry("share_time", "node"),
             entry("prepare_restore", "admin"),
             entry("restore_records", "admin"));
 

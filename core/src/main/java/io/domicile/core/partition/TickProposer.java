@@ -7,7 +7,6 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.Tick;
-import java.util.function.LongUnaryOperator;
 
 /**
  * Logs a tick in every group that a shard leads, so that the replicas' {@link ClosedTimes} advance. It does so only while this
@@ -31,18 +30,12 @@ public final class TickProposer {
     private long peerRequestExpiryMillis;
     private long lastIntervalNumber;
     private long lastTickMillis;
-    private LongUnaryOperator nodeTime = LongUnaryOperator.identity();
 
     public TickProposer(LocalClock clock, HybridClock hybridClock, ShardHealth health, Partitions partitions) {
         this.hybridClock = hybridClock;
         this.clock = clock;
         this.health = health;
         this.partitions = partitions;
-    }
-
-    /** {@code newNodeTime} takes this shard's hybrid time, and returns the highest that any shard of the node has passed to it. */
-    public void setNodeTime(LongUnaryOperator newNodeTime) {
-        nodeTime = newNodeTime;
     }
 
     /** Makes the leaders of all this shard's partitions log ticks. */
@@ -55,6 +48,11 @@ public final class TickProposer {
         return clock.getRecentMillis() < localRequestExpiryMillis;
     }
 
+    /** Returns whether this shard or a peer has a reader. */
+    public boolean isTicking() {
+        return clock.getRecentMillis() < Math.max(localRequestExpiryMillis, peerRequestExpiryMillis);
+    }
+
     public void receivePeerRequest() {
         peerRequestExpiryMillis = clock.getRecentMillis() + PEER_REQUEST_LIFETIME_MILLIS;
     }
@@ -64,16 +62,13 @@ public final class TickProposer {
         long nowMillis = clock.getNowMillis();
         // A closed time is that of the oldest of three ticks, so all leaders tick at the same wall time.
         long intervalNumber = hybridClock.getMedianClock().getWallMillis() / INTERVAL_MILLIS;
-        if (nowMillis >= Math.max(localRequestExpiryMillis, peerRequestExpiryMillis)
+        if (!isTicking()
                 || (intervalNumber == lastIntervalNumber && nowMillis - lastTickMillis < 2 * INTERVAL_MILLIS)
                 || health.isBacklogged()) {
             return;
         }
         lastIntervalNumber = intervalNumber;
         lastTickMillis = nowMillis;
-        // A cut has the lowest time of all shards, so it would lack the changes of one whose counter is ahead of the
-        // wall clocks.
-        hybridClock.observeTime(nodeTime.applyAsLong(hybridClock.getHighestTime()));
         for (Partition partition : partitions.getAll()) {
             partition.getGroups().forEach(group -> proposeTick(partition, group));
         }

@@ -15,6 +15,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.transaction.AuditExecutor;
 import io.domicile.core.transaction.ControlExecutor;
@@ -177,6 +178,11 @@ public final class CommandExecutor {
                     customer,
                     request.toMessage().getTransactionAudit(),
                     responses.bindCall(responder, request.getCallId()));
+        } else if (request.sharesTime()) {
+            responses.sendResponse(
+                    responder,
+                    request.getCallId(),
+                    TimeExchange.answerRequest(customer.getPartition().getHybridClock(), request.toMessage()));
         } else if (request.refersToDuplicate()) {
             return tryDuplicateCommand(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {

@@ -271,7 +271,14 @@ public final class RequestHandler {
                 localShard.getTopology().getPartition(request.getDigestHigh(), request.getDigestLow()))) {
             return Failures.createInvalid("the customer's partition does not belong to shard " + localShard);
         }
-        if (request.isForCatalog() && !request.hasTransaction() && !request.hasScan() && !request.hasProbe()) {
+        if (request.sharesTime() && !request.isForCatalog()) {
+            return Failures.createInvalid("share_time must have the digest of the catalog");
+        }
+        if (request.isForCatalog()
+                && !request.hasTransaction()
+                && !request.hasScan()
+                && !request.hasProbe()
+                && !request.sharesTime()) {
             return Failures.createInvalid("the catalog cannot be created, moved or erased");
         }
         if (!isJurisdictionName(request.getIssuer()) && !request.refersToMove()) {

@@ -331,6 +331,10 @@ public final class RequestView {
         return commandNumber == Request.READ_CUSTOMER_CHANGES_FIELD_NUMBER;
     }
 
+    public boolean sharesTime() {
+        return commandNumber == Request.SHARE_TIME_FIELD_NUMBER;
+    }
+
     public boolean hasRestoreRecords() {
         return commandNumber == Request.RESTORE_RECORDS_FIELD_NUMBER;
     }

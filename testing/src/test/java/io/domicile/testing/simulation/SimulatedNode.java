@@ -78,8 +78,6 @@ final class SimulatedNode implements DiskListener {
     private final List<Long> retiredDiskIds = new ArrayList<>();
     private final List<Device> devices = new ArrayList<>();
     private Topology configuredTopology;
-
-    private long hybridTime;
     private SimulatedAgent agent;
     private SimulatedWorkAgent workAgent;
     private SimulatedCollector collector;
@@ -113,11 +111,6 @@ final class SimulatedNode implements DiskListener {
     /** Lists every disk that the node has had. */
     List<Device> listDevices() {
         return devices;
-    }
-
-    long shareHybridTime(long time) {
-        hybridTime = Math.max(hybridTime, time);
-        return hybridTime;
     }
 
     /** Returns the agent of the running process, or null. */
@@ -351,7 +344,6 @@ final class SimulatedNode implements DiskListener {
     private void startProcess() {
         environment.trace(TraceLevel.EVENTS, () -> machine + " starts" + (untrusted ? " untrusted" : ""));
         startCount++;
-        hybridTime = 0;
         Topology topology = device.topology;
         if (startMutationLimit >= 0) {
             device.disk.armCrashPointIncludingForeground(startMutationLimit, () -> crash(true));

@@ -122,7 +122,6 @@ final class SimulatedShard implements Network {
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
-        shard.setNodeTime(node::shareHybridTime);
         node.getDevice().wasEverDistrusted |= identity.untrusted() || store.isDamaged() || log.isDamaged();
         if (!store.isDamaged()) {
             node.getDevice().incompleteStores.clear(index);

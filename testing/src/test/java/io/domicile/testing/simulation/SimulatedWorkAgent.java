@@ -1,11 +1,13 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The host of the production work agents of one node's process. Their client starts with their first request. */
@@ -15,6 +17,7 @@ final class SimulatedWorkAgent {
     private final List<WorkAgent> agents;
     private SimulatedClient client;
     private boolean stopped;
+    private long roundCount;
 
     SimulatedWorkAgent(Cluster cluster, SimulatedNode node) {
         this.cluster = cluster;
@@ -42,6 +45,9 @@ final class SimulatedWorkAgent {
             return;
         }
         scheduleRound();
+        if (++roundCount % (TimeExchange.INTERVAL_MILLIS / WorkAgent.TICK_MILLIS) == 0) {
+            IntStream.range(0, agents.size()).forEach(this::exchangeTime);
+        }
         for (int index = 0; index < agents.size() && !node.skipsWorkRounds; index++) {
             SimulatedShard shard = node.findShard(index);
             if (shard != null) {
@@ -49,6 +55,18 @@ final class SimulatedWorkAgent {
                         .startWork(
                                 shard.shard.pollDueCustomers(agents.get(index).getFreeTaskCount()));
             }
+        }
+    }
+
+    private void exchangeTime(int shardIndex) {
+        SimulatedShard shard = node.findShard(shardIndex);
+        Request request = shard == null ? null : shard.shard.pollTimeRequest();
+        if (request != null) {
+            getClient()
+                    .submit(
+                            request,
+                            null,
+                            response -> shard.execute(() -> shard.shard.receiveSharedTime(response.getSharedTime())));
         }
     }
 

@@ -1,0 +1,35 @@
+package io.domicile.core.runtime;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.SharedTime;
+
+/**
+ * Spreads the highest hybrid time of a jurisdiction to the shards whose feed is read. A cut has the lowest time of all partitions, so
+ * it would otherwise lack the changes of a partition whose clocks are ahead. Partitions can have no node in common, so each shard
+ * exchanges its time with the leader of the catalog, through its node's client. Nothing is logged, and only the delay of cuts depends on it.
+ */
+public final class TimeExchange {
+    public static final long INTERVAL_MILLIS = 500;
+
+    private TimeExchange() {}
+
+    public static Request createRequest(HybridClock clock, String jurisdiction) {
+        return Request.newBuilder()
+                .setDigestHigh(Digest.MAX.high())
+                .setDigestLow(Digest.MAX.low())
+                .setIssuer(jurisdiction)
+                .setShareTime(SharedTime.newBuilder().setTime(clock.getHighestTime()))
+                .build();
+    }
+
+    public static Response.Builder answerRequest(HybridClock clock, Request request) {
+        adoptTime(clock, request.getShareTime());
+        return Response.newBuilder().setSharedTime(SharedTime.newBuilder().setTime(clock.getHighestTime()));
+    }
+
+    public static void adoptTime(HybridClock clock, SharedTime shared) {
+        clock.observeTime(Math.min(shared.getTime(), HybridClock.MAX_ADOPTED_TIME));
+    }
+}
