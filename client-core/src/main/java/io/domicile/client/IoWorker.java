@@ -18,7 +18,6 @@ import io.domicile.transport.Connector;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.ScheduledFuture;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -51,7 +50,6 @@ final class IoWorker implements ClientNetwork {
     private static final int MIN_CALLS_FOR_BATCH_INTERVAL = 32;
 
     private static final long BATCH_INTERVAL_MICROS = 250;
-    private static final long TIMER_TOLERANCE_NANOS = 100_000;
 
     /** The largest capacity that the queue supports. */
     private static final int MAX_INBOX_SIZE = 1 << 29;
@@ -83,7 +81,6 @@ final class IoWorker implements ClientNetwork {
     /** The core has handled an event since the last flush. */
     private boolean hasEvents;
 
-    private @Nullable ScheduledFuture<?> delayedFlush;
     private boolean isLocalFlushQueued;
     private boolean isClosed;
 
@@ -242,24 +239,6 @@ final class IoWorker implements ClientNetwork {
         if (core.hasSubmittedCalls()) {
             scheduleFlush(true);
         }
-        if (core.getFlushDelayNanos() > 0) {
-            scheduleDelayedFlush(core.getFlushDelayNanos());
-        }
-    }
-
-    private void scheduleDelayedFlush(long delayNanos) {
-        if (delayedFlush != null) {
-            if (delayedFlush.getDelay(TimeUnit.NANOSECONDS) <= delayNanos + TIMER_TOLERANCE_NANOS) {
-                return;
-            }
-            delayedFlush.cancel(false);
-        }
-        delayedFlush = loop.schedule(this::flushDelayedFrames, delayNanos, TimeUnit.NANOSECONDS);
-    }
-
-    private void flushDelayedFrames() {
-        delayedFlush = null;
-        queueLocalFlush();
     }
 
     /** Flushes after the loop has handled all ready sockets, so that their follow-up requests share frames. */

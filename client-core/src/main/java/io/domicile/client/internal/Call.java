@@ -98,7 +98,6 @@ public abstract class Call {
     int incarnation;
 
     boolean isRelayed;
-    boolean expectsLocalLeader;
 
     /** A reading of a shard's clock that was taken while this call was open and young enough, or 0. */
     private long clockReading;
@@ -384,11 +383,7 @@ public abstract class Call {
 
     /** Adopts a link's last clock reading, unless an earlier attempt may have taken effect. */
     final void offerClockReading(long reading, long nowNanos) {
-        if (isWrite
-                && reading != 0
-                && (!isRelayed || (expectsLocalLeader && TransferExperiment.relaysThroughOwnRegion))
-                && !hasUnknownOutcome
-                && getAgeMillis(nowNanos) <= MAX_AGE_MILLIS) {
+        if (isWrite && reading != 0 && !isRelayed && !hasUnknownOutcome && getAgeMillis(nowNanos) <= MAX_AGE_MILLIS) {
             clockReading = reading;
         }
     }

@@ -60,7 +60,6 @@ public final class ClientCore {
     private Topology topology;
 
     private long lastTickNanos;
-    private long flushDelayNanos;
     private int incarnation;
     private boolean isClosed;
 
@@ -156,27 +155,15 @@ public final class ClientCore {
         // Sending can reroute a call whose confirmation has expired to a link that was already visited.
         for (boolean hasSent = !isClosed; hasSent; ) {
             hasSent = false;
-            flushDelayNanos = 0;
             List<Link> allLinks = links.getLinks();
             for (int index = 0; index < allLinks.size(); index++) {
                 Link link = allLinks.get(index);
                 while (link.canSendFrame()) {
-                    long nowNanos = readClock();
-                    long delayNanos = link.getFrameDelayNanos(nowNanos);
-                    if (delayNanos > 0) {
-                        flushDelayNanos = flushDelayNanos == 0 ? delayNanos : Math.min(flushDelayNanos, delayNanos);
-                        break;
-                    }
-                    link.sendFrame(nowNanos);
+                    link.sendFrame(readClock());
                     hasSent = true;
                 }
             }
         }
-    }
-
-    /** Returns the time after the last {@link #flush} at which a delayed frame needs another, or 0. */
-    public long getFlushDelayNanos() {
-        return flushDelayNanos;
     }
 
     /** Runs timeouts, pings, reconnects and retries. */

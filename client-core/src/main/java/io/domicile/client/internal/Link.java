@@ -19,10 +19,6 @@ final class Link {
     private static final int TARGET_FRAME_BYTES = 64 << 10;
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final int MAX_FRAME_CALLS = 4096;
-
-    /** The cost of a frame is small beside that of this many requests. */
-    private static final int MAX_DELAYED_CALLS = 16;
-
     private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final long SLOW_CONNECT_NANOS = MILLISECONDS.toNanos(400);
@@ -97,7 +93,6 @@ final class Link {
     private long unreachableSinceNanos;
     private long quietSinceNanos;
     private long lastFrameNanos;
-    private long lastSendNanos;
     private long pingDeadlineNanos;
     private long uploadEndNanos;
 
@@ -243,20 +238,6 @@ final class Link {
         maxCallId = newMaxCallId;
     }
 
-    /**
-     * Returns how long the queued calls should wait for further ones. They never wait while the link has no attempt in
-     * flight, because their caller may then be the only one.
-     */
-    long getFrameDelayNanos(long nowNanos) {
-        long frameIntervalNanos = TransferExperiment.frameIntervalNanos;
-        boolean mayWait = frameIntervalNanos > 0
-                && !attempts.isEmpty()
-                && maxCallId == UNLIMITED
-                && largeCalls.isEmpty()
-                && smallCalls.size() < MAX_DELAYED_CALLS;
-        return mayWait ? Math.max(0, frameIntervalNanos - (nowNanos - lastSendNanos)) : 0;
-    }
-
     boolean canSendFrame() {
         boolean hasSendableCall = !controlCalls.isEmpty()
                 || ((hasSmallCalls() || findSendableLargeCall() != null) && attempts.getNextCallId() <= maxCallId);
@@ -296,7 +277,6 @@ final class Link {
         }
         overtakingByteCount = sendsLarge || largeCall == null ? 0 : overtakingByteCount + byteCount;
         if (byteCount > 0) {
-            lastSendNanos = nowNanos;
             long backlogNanos = Math.max(0, uploadEndNanos - nowNanos);
             if (byteCount >= LARGE_REQUEST_BYTES) {
                 uploadEndNanos =

@@ -61,8 +61,6 @@ final class Router {
     private final TopologyFetcher fetcher;
     private final OverloadControl overloadControl;
     private final Clock clock;
-    private final int shardCount;
-    private final int carrierShardIndex;
     private final RandomGenerator random;
     private final @Nullable Group[] groups;
     private final ArrayDeque<Group> blockedGroups = new ArrayDeque<>();
@@ -93,8 +91,6 @@ final class Router {
         Topology topology = sharedTopology.getTopology();
         this.calls = calls;
         this.clock = clock;
-        shardCount = topology.shardCount();
-        carrierShardIndex = Math.floorMod(Long.hashCode(nowNanos / 1_000), shardCount);
         this.random = random;
         this.groups = new Group[(topology.getCatalogPartition() + 1) * Topology.REGION_COUNT];
         AttemptWriter attemptWriter = new AttemptWriter(nowNanos);
@@ -168,7 +164,7 @@ final class Router {
             Link leader = group.leader;
             if (leader != null && !call.hasTried(leader) && leader.checkReachable(nowNanos)) {
                 call.isRelayed = false;
-                selectCarrier(call, leader).enqueueCall(call, nowNanos);
+                leader.enqueueCall(call, nowNanos);
                 return;
             }
             if (leader != null
@@ -219,7 +215,6 @@ final class Router {
             call.complete(response);
             return;
         }
-        link = call.target == null ? findSibling(link, call.partition % shardCount) : link;
         overloadControl.recordResponse(call, link, response, nowNanos);
         if (response.hasRedirect()) {
             Redirect redirect = response.getRedirect();
@@ -302,28 +297,6 @@ final class Router {
                 blockedGroups.add(group);
             }
         }
-    }
-
-    private Link selectCarrier(Call call, Link leader) {
-        Link carrier = leader;
-        if (TransferExperiment.relaysThroughOwnRegion && links.isRemote(leader) && call.accessesRecords()) {
-            Link local = links.findOldestReplica(call.partition, links.getClientRegion());
-            if (local != null && local.checkReachable(nowNanos) && !call.hasTried(local)) {
-                carrier = local;
-            }
-        }
-        call.isRelayed =
-                TransferExperiment.relaysThroughOwnRegion && !links.isRemote(carrier) && call.accessesRecords();
-        call.expectsLocalLeader = carrier.equals(leader);
-        return TransferExperiment.connectsPerNode && call.accessesRecords() && call.clientRegion != Call.NONE
-                ? findSibling(carrier, carrierShardIndex)
-                : carrier;
-    }
-
-    private Link findSibling(Link link, int shardIndex) {
-        return link.address.shardIndex() == shardIndex
-                ? link
-                : Objects.requireNonNullElse(links.findLink(new ShardAddress(link.address.nodeId(), shardIndex)), link);
     }
 
     private void loadResidence(Call call) {

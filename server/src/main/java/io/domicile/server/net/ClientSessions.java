@@ -4,7 +4,6 @@ import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.Responder;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
-import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CollectedRenewals;
@@ -24,7 +23,6 @@ import io.domicile.transport.Identity;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +54,6 @@ final class ClientSessions {
     private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
     private final ArrayDeque<Runnable> postedActions = new ArrayDeque<>();
-    private final Map<ClientSessions, List<Runnable>> handoffs = new HashMap<>();
     private boolean awaitsPoll;
     private long requestCount;
     private long exhaustedSliceCount;
@@ -82,7 +79,6 @@ final class ClientSessions {
     ConnectionListener acceptClient(Connection connection, PortLimits limits) {
         ClientSession session = new ClientSession(connection, this, limits);
         sessions.add(session);
-        leases.addSessions(shardIndex, this);
         return session;
     }
 
@@ -111,16 +107,7 @@ final class ClientSessions {
         successiveFullSliceCount = awaitsPoll ? successiveFullSliceCount + 1 : 0;
     }
 
-    private void addHandoff(ClientSessions target, Runnable action) {
-        handoffs.computeIfAbsent(target, _ -> new ArrayList<>()).add(action);
-        shard.requestFlush();
-    }
-
     void flush() {
-        if (!handoffs.isEmpty()) {
-            handoffs.forEach((target, actions) -> target.postAction(() -> actions.forEach(Runnable::run)));
-            handoffs.clear();
-        }
         while (!flushQueue.isEmpty()) {
             flushQueue.remove().flush();
         }
@@ -173,21 +160,6 @@ final class ClientSessions {
                                     FailureCode.FAILURE_CODE_UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL))
                             .build());
             return;
-        }
-        if (request.isDataOperation()) {
-            Topology topology = auditor.topologySource().getTopology();
-            ClientSessions owner = leases.findSessions(
-                    topology.getPartition(request.getDigestHigh(), request.getDigestLow()) % topology.shardCount());
-            if (owner != null && owner.shardIndex != shardIndex) {
-                RequestView copy = request.copyRequest();
-                addHandoff(
-                        owner,
-                        () -> owner.submitRequest(copy, user, response -> {
-                            Slice encoded = new Slice().wrap(response.toByteArray());
-                            owner.addHandoff(this, () -> responder.respond(encoded));
-                        }));
-                return;
-            }
         }
         boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
         if (RequestAuditor.needsAudit(request, user)) {

@@ -8,8 +8,6 @@ import io.domicile.protocol.wire.CollectedRenewals;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ShardLeases;
 import io.netty.channel.EventLoop;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,17 +18,6 @@ public final class LeaseService {
     private record RunningCollector(EventLoop loop, LeaseCollector collector) {}
 
     private volatile @Nullable RunningCollector running;
-
-    private final Map<Integer, ClientSessions> sessionsByShard = new ConcurrentHashMap<>();
-
-    void addSessions(int shardIndex, ClientSessions sessions) {
-        sessionsByShard.put(shardIndex, sessions);
-    }
-
-    @Nullable
-    ClientSessions findSessions(int shardIndex) {
-        return sessionsByShard.get(shardIndex);
-    }
 
     /** Starts the collector on {@code loop}, which is the only thread of {@code client}. It ends with that loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed poll becomes a response without a renewal.
