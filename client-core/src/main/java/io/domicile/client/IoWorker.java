@@ -82,6 +82,7 @@ final class IoWorker implements ClientNetwork {
     private boolean hasEvents;
 
     private boolean isLocalFlushQueued;
+    private boolean isDelayedFlushScheduled;
     private boolean isClosed;
 
     IoWorker(
@@ -238,7 +239,21 @@ final class IoWorker implements ClientNetwork {
         }
         if (core.hasSubmittedCalls()) {
             scheduleFlush(true);
+        } else if (core.getFlushDelayNanos() > 0 && !isDelayedFlushScheduled && !loop.isShuttingDown()) {
+            scheduleDelayedFlush();
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task has no result.
+    private void scheduleDelayedFlush() {
+        isDelayedFlushScheduled = true;
+        loop.schedule(
+                () -> {
+                    isDelayedFlushScheduled = false;
+                    queueLocalFlush();
+                },
+                core.getFlushDelayNanos(),
+                TimeUnit.NANOSECONDS);
     }
 
     /** Flushes after the loop has handled all ready sockets, so that their follow-up requests share frames. */

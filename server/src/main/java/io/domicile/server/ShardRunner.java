@@ -311,9 +311,10 @@ final class ShardRunner implements ShardInput {
     }
 
     private void tick() {
-        connections.tick();
         long nowNanos = System.nanoTime();
-        shard.setUtilization(meter.sampleUtilization(nowNanos));
+        int utilizationPercent = meter.sampleUtilization(nowNanos);
+        connections.tick(utilizationPercent);
+        shard.setUtilization(utilizationPercent);
         meter.setSpinNanos(EventLoops.getSpinNanos());
         EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations()));
         shard.tick();

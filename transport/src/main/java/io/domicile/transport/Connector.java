@@ -250,7 +250,10 @@ public final class Connector {
     }
 
     private static Hello.Builder createHello() {
-        return Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).setAcceptsNewMapFields(true);
+        return Hello.newBuilder()
+                .setFormatVersion(Connection.FORMAT_VERSION)
+                .setAcceptsNewMapFields(true)
+                .setAcceptsFrameInterval(true);
     }
 
     private abstract class Handshake<T> extends SimpleChannelInboundHandler<ByteBuf> {

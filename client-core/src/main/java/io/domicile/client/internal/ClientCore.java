@@ -38,6 +38,8 @@ public final class ClientCore {
     private static final int PREFETCH_COUNT = 16;
 
     private static final int RESPONSE_TAG = (ResponseFrame.RESPONSES_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
+    private static final int FRAME_INTERVAL_TAG =
+            (ResponseFrame.FRAME_INTERVAL_MICROS_FIELD_NUMBER << 3) | ProtoReader.VARINT;
     private static final int MAX_CALL_ID_TAG = (ResponseFrame.MAX_CALL_ID_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
     private final SharedTopology sharedTopology;
@@ -60,6 +62,7 @@ public final class ClientCore {
     private Topology topology;
 
     private long lastTickNanos;
+    private long flushDelayNanos;
     private int incarnation;
     private boolean isClosed;
 
@@ -155,15 +158,27 @@ public final class ClientCore {
         // Sending can reroute a call whose confirmation has expired to a link that was already visited.
         for (boolean hasSent = !isClosed; hasSent; ) {
             hasSent = false;
+            flushDelayNanos = 0;
             List<Link> allLinks = links.getLinks();
             for (int index = 0; index < allLinks.size(); index++) {
                 Link link = allLinks.get(index);
                 while (link.canSendFrame()) {
-                    link.sendFrame(readClock());
+                    long nowNanos = readClock();
+                    long delayNanos = link.getFrameDelayNanos(nowNanos);
+                    if (delayNanos > 0) {
+                        flushDelayNanos = flushDelayNanos == 0 ? delayNanos : Math.min(flushDelayNanos, delayNanos);
+                        break;
+                    }
+                    link.sendFrame(nowNanos);
                     hasSent = true;
                 }
             }
         }
+    }
+
+    /** Returns the time after the last {@link #flush} at which a delayed frame needs another, or 0. */
+    public long getFlushDelayNanos() {
+        return flushDelayNanos;
     }
 
     /** Runs timeouts, pings, reconnects and retries. */
@@ -230,6 +245,10 @@ public final class ClientCore {
             int tag = frameReader.readTag();
             if (tag == MAX_CALL_ID_TAG) {
                 link.setMaxCallId(frameReader.readVarint());
+                break;
+            }
+            if (tag == FRAME_INTERVAL_TAG) {
+                link.setFrameInterval(frameReader.readVarint());
                 break;
             }
             if (tag != RESPONSE_TAG) {

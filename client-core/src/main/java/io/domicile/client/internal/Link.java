@@ -1,5 +1,6 @@
 package io.domicile.client.internal;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -19,6 +20,11 @@ final class Link {
     private static final int TARGET_FRAME_BYTES = 64 << 10;
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final int MAX_FRAME_CALLS = 4096;
+
+    /** The cost of a frame is small beside that of this many requests. */
+    private static final int MAX_DELAYED_CALLS = 16;
+
+    private static final long MAX_FRAME_INTERVAL_MICROS = 5_000;
     private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final long SLOW_CONNECT_NANOS = MILLISECONDS.toNanos(400);
@@ -106,6 +112,11 @@ final class Link {
 
     /** The highest call id that a shard with a backlog accepts at present. */
     private long maxCallId = UNLIMITED;
+
+    /** The minimum interval between frames that a busy shard has requested, or 0. */
+    private long frameIntervalNanos;
+
+    private long lastSendNanos;
 
     /** The bytes of small requests that were sent while the first of {@link #largeCalls} waited. */
     private long overtakingByteCount;
@@ -238,6 +249,22 @@ final class Link {
         maxCallId = newMaxCallId;
     }
 
+    void setFrameInterval(long intervalMicros) {
+        frameIntervalNanos = MICROSECONDS.toNanos(Math.max(0, Math.min(MAX_FRAME_INTERVAL_MICROS, intervalMicros)));
+    }
+
+    /**
+     * Returns how long the queued calls should wait for further ones. They never wait while the link has no attempt in
+     * flight, because their caller may then be the only one.
+     */
+    long getFrameDelayNanos(long nowNanos) {
+        boolean mayWait = !attempts.isEmpty()
+                && maxCallId == UNLIMITED
+                && largeCalls.isEmpty()
+                && smallCalls.size() < MAX_DELAYED_CALLS;
+        return mayWait ? Math.max(0, frameIntervalNanos - (nowNanos - lastSendNanos)) : 0;
+    }
+
     boolean canSendFrame() {
         boolean hasSendableCall = !controlCalls.isEmpty()
                 || ((hasSmallCalls() || findSendableLargeCall() != null) && attempts.getNextCallId() <= maxCallId);
@@ -282,6 +309,7 @@ final class Link {
                 uploadEndNanos =
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
+            lastSendNanos = nowNanos;
             attemptWriter.sendFrame(network, address, nowNanos);
         }
     }
@@ -314,6 +342,8 @@ final class Link {
         state = State.CONNECTED;
         isDown = false;
         maxCallId = UNLIMITED;
+        frameIntervalNanos = 0;
+        lastSendNanos = nowNanos;
         uploadEndNanos = nowNanos;
         downloadEndNanos = nowNanos;
         markReachable(nowNanos);

@@ -71,6 +71,9 @@ final class ClientSession implements ConnectionListener {
     /** The ticks since requests last had to wait for a later cycle, up to {@link #DRAINED_TICKS}. */
     private int ticksWithoutBacklog;
 
+    /** The frame interval that the client has been told. */
+    private int frameIntervalMicros;
+
     private boolean hasBacklog;
     private long bytesSinceWritable;
     private int unwritableTicks;
@@ -124,6 +127,7 @@ final class ClientSession implements ConnectionListener {
             hasPing = true;
             queueToFlush();
         } else {
+            sessions.countFrame();
             clientClock.observeFrame(waitingRequests.getSentMillis(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
             queueToRun();
         }
@@ -226,8 +230,9 @@ final class ClientSession implements ConnectionListener {
         connection.getChannel().close();
     }
 
-    void tick(long nowMillis) {
+    void tick(long nowMillis, int intervalMicros) {
         updateWindow(nowMillis);
+        updateFrameInterval(intervalMicros);
         if (idleTicks == 0 && limitEntry != null) {
             limitEntry.markUsed();
         }
@@ -268,6 +273,20 @@ final class ClientSession implements ConnectionListener {
         if (canWrite() && window.updateWindow(nowMillis, startedCallId, delayMillis, isDrained)) {
             connection.send(ResponseFrame.newBuilder()
                     .setMaxCallId(window.getMaxCallId())
+                    .build());
+            queueToFlush();
+        }
+    }
+
+    /** An idle client learns the interval after its next frame. */
+    private void updateFrameInterval(int intervalMicros) {
+        if (intervalMicros != frameIntervalMicros
+                && idleTicks == 0
+                && connection.getHello().getAcceptsFrameInterval()
+                && canWrite()) {
+            frameIntervalMicros = intervalMicros;
+            connection.send(ResponseFrame.newBuilder()
+                    .setFrameIntervalMicros(intervalMicros)
                     .build());
             queueToFlush();
         }

@@ -54,6 +54,7 @@ final class ClientSessions {
     private final ArrayDeque<ClientSession> runQueue = new ArrayDeque<>();
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
     private final ArrayDeque<Runnable> postedActions = new ArrayDeque<>();
+    private final FrameIntervalPolicy frameIntervalPolicy = new FrameIntervalPolicy(System.nanoTime());
     private boolean awaitsPoll;
     private long requestCount;
     private long exhaustedSliceCount;
@@ -113,11 +114,13 @@ final class ClientSessions {
         }
     }
 
-    void tick() {
+    void tick(int utilizationPercent) {
         sessions.removeIf(ClientSession::isClosed);
-        long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        long nowNanos = System.nanoTime();
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        int intervalMicros = frameIntervalPolicy.updateInterval(nowNanos, utilizationPercent);
         for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).tick(nowMillis);
+            sessions.get(index).tick(nowMillis, intervalMicros);
         }
     }
 
@@ -135,6 +138,10 @@ final class ClientSessions {
         counters.put("client_requests", requestCount);
         counters.put("client_time_slices_exhausted", exhaustedSliceCount);
         counters.put(CatalogAgent.BACKLOG_COUNTER, TimeUnit.NANOSECONDS.toMillis(backlogNanos));
+    }
+
+    void countFrame() {
+        frameIntervalPolicy.countFrame();
     }
 
     void queueToRun(ClientSession session) {

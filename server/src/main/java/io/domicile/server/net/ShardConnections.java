@@ -96,9 +96,9 @@ public final class ShardConnections implements Network {
     }
 
     /** Drives timeouts, acknowledgements and redialling. Called every 10 ms. */
-    public void tick() {
+    public void tick(int utilizationPercent) {
         peers.tick();
-        clients.tick();
+        clients.tick(utilizationPercent);
         if (border != null) {
             border.tick();
         }

@@ -112,7 +112,7 @@ class ClientSessionTest implements ConnectionListener {
         awaitSuspension();
 
         while (closed.getCount() > 0) {
-            server.runOnLoop(server.connections::tick);
+            server.runOnLoop(() -> server.connections.tick(0));
         }
 
         assertThat(server.getCounter("client_requests")).isLessThan(64);

@@ -101,7 +101,7 @@ class LinkTest implements Clock {
         List<Integer> connectionCounts = sender.callOnLoop(() -> {
             List<Integer> counts = new ArrayList<>();
             for (int tick = 0; tick < LinkSet.MAX_IDLE_TICKS; tick++) {
-                sender.connections.tick();
+                sender.connections.tick(0);
                 counts.add(sender.connections.countConnections().get("peer"));
             }
             sender.connections.sendPeerFrame(0, Lane.BULK, Slice.copyOf(ByteString.copyFromUtf8("b")));
@@ -130,7 +130,7 @@ class LinkTest implements Clock {
         assertThat(sender.callOnLoop(() -> counters.droppedFrames)).isEqualTo(1);
 
         while (sender.callOnLoop(() -> counters.sentFrames) < 2) {
-            receiver.runOnLoop(receiver.connections::tick);
+            receiver.runOnLoop(() -> receiver.connections.tick(0));
             sendFrame("next");
         }
 
