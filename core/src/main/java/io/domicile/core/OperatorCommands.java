@@ -66,6 +66,11 @@ final class OperatorCommands {
             topologyEncoder.answerQuery(request.getGetTopology(), responder);
             return;
         }
+        if (request.hasExchangeErasures()) {
+            responder.accept(Response.newBuilder()
+                    .setBackupErasures(driver.getBackupInbox().exchangeErasures(request.getExchangeErasures())));
+            return;
+        }
         Response.Builder answer = runCommand(request, role);
         if (answer != null) {
             responder.accept(answer);
@@ -122,6 +127,7 @@ final class OperatorCommands {
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .addAllHolders(holders.listHolders())
+                .addAllBackups(driver.getBackupInbox().listReports())
                 .setMovingCustomerCount(driver.getMovingCustomers().size())
                 .putAllCounters(counters.getCounts())
                 .putCounters("customers_read_ahead", store.getCacheCounts().readAheadCustomerCount())

@@ -51,6 +51,12 @@ public final class Limits {
     /** A cursor has a time for each of its partitions, and must fit into a URL. */
     public static final int MAX_PARTITIONS_PER_FEED_RANGE = 256;
 
+    /** A backup agent that has not polled a shard for so long counts as down. */
+    public static final long BACKUP_SILENCE_MILLIS = 5_000;
+
+    /** Per jurisdiction, including retired agents, which every later receipt lists. */
+    public static final int MAX_BACKUPS = 64;
+
     public static final int MAX_LISTED_MOVES = 1000;
 
     /** In the list of what a move waits for: its copy has not started, because too many others are running. */

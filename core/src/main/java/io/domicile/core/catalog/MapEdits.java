@@ -165,6 +165,9 @@ public final class MapEdits {
         require(
                 seconds >= 0 && seconds <= Limits.MAX_FEED_RETENTION_SECONDS,
                 "retention_seconds must be from 0 to " + Limits.MAX_FEED_RETENTION_SECONDS + ", not " + seconds);
+        require(
+                seconds > 0 || map.listActiveBackups().isEmpty(),
+                "the backup agents of " + jurisdiction + " read the feed; run 'backup remove' first");
         MapDraft draft = new MapDraft(topology, map);
         draft.setFeedRetention(seconds);
         return draft.build();

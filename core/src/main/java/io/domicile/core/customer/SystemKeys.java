@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.RecordStore;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. Key {@code 0xFF 'p'}
@@ -36,6 +37,9 @@ public final class SystemKeys {
     /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
     private static final byte JOURNAL_KIND = 'a';
 
+    /** In ascending order: the results of idempotency keys, and the creation. */
+    private static final String BACKED_UP_KINDS = "ik";
+
     private SystemKeys() {}
 
     /** The key of the {@code JournalRecord} of the change at {@code commitTime}. */
@@ -45,6 +49,25 @@ public final class SystemKeys {
                 .put(JOURNAL_KIND)
                 .putLong(commitTime)
                 .array());
+    }
+
+    /** Returns whether a backup keeps the history of this system record. The feed sends the id separately. */
+    public static boolean isBackedUp(Slice key) {
+        return isSystemKey(key) && key.getLength() > 1 && BACKED_UP_KINDS.indexOf(key.getByte(1)) >= 0;
+    }
+
+    /** Returns the lowest key from {@code key} on that is a user's or {@link #isBackedUp}, or null. */
+    public static @Nullable ByteString findBackedUpKey(ByteString key) {
+        if (!isSystemKey(key) || isBackedUp(Slice.copyOf(key))) {
+            return key;
+        }
+        int kind = key.size() > 1 ? Byte.toUnsignedInt(key.byteAt(1)) : 0;
+        return BACKED_UP_KINDS
+                .chars()
+                .filter(each -> each > kind)
+                .mapToObj(each -> ByteString.copyFrom(new byte[] {PREFIX, (byte) each}))
+                .findFirst()
+                .orElse(null);
     }
 
     public static boolean isJournalKey(ByteString key) {

@@ -1,6 +1,7 @@
 package io.domicile.core.feed;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.BackupHolders;
 import io.domicile.core.partition.ClosedTimes;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Partition;
@@ -147,6 +148,8 @@ public final class FeedService {
             } else if (map.feedRetentionSeconds() == 0) {
                 // The map that enables the feed may be on its way.
                 return clock.getNowMillis() < deadlineMillis ? null : reportDisabled(map.name());
+            } else if (command.hasBackup() && !BackupHolders.admitsDisk(partition, command.getBackup())) {
+                return reportIfOverdue(partition, "does not list the backup's repository as a holder");
             } else if (!command.getOpensFeed() && command.getIncarnation() != incarnations.getCurrent()) {
                 return createFailure(
                         FailureCode.FAILURE_CODE_CONDITION_FAILED,
@@ -195,7 +198,7 @@ public final class FeedService {
             }
             return reader.readPage(
                     partition.getRecentChanges(),
-                    command.getFromTime(),
+                    command,
                     window.build(),
                     localShard.getTopology().getLastDigest(partition.getIndex()),
                     reads -> load.isReady(store, clock, reads, task::wakeTask));

@@ -40,7 +40,7 @@ final class JournalReader {
             return record.getVersion() - record.getVersionIncrease();
         }
 
-        ChangeEvent toEvent(Digest digest, ByteString customerId) {
+        ChangeEvent.Builder toEvent(Digest digest, ByteString customerId) {
             ChangeEvent.Builder event = ChangeEvent.newBuilder()
                     .setDigestHigh(digest.high())
                     .setDigestLow(digest.low())
@@ -48,7 +48,7 @@ final class JournalReader {
                     .setVersion(record.getVersion())
                     .setTime(time)
                     .addAllMutations(record.getMutationsList());
-            return (record.hasCommittedPart() ? event.setCommittedPart(record.getCommittedPart()) : event).build();
+            return record.hasCommittedPart() ? event.setCommittedPart(record.getCommittedPart()) : event;
         }
     }
 

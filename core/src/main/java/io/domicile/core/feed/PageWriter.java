@@ -9,10 +9,12 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.JournalKind;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.SnapshotPosition;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
@@ -31,17 +33,22 @@ final class PageWriter {
     /** Finding a customer's records takes about as long as copying this many bytes. */
     private static final int CUSTOMER_OVERHEAD_BYTES = 256;
 
+    /** The journal does not show the size of stored results, which can be as large as transactions. */
+    private static final int MAX_SYSTEM_BYTES = 1 << 20;
+
     private final Customers customers;
     private final JournalReader journal;
     private final long fromTime;
     private final long endTime;
+    private final boolean isForBackup;
     private final FeedWindow.Builder window;
     private final ChangePage.Builder page = ChangePage.newBuilder();
     private final HeaderView header = new HeaderView();
     private long remainingBytes;
     private Digest digest;
 
-    PageWriter(Customers customers, long fromTime, FeedWindow window, long maxBytes) {
+    PageWriter(Customers customers, long fromTime, FeedWindow window, long maxBytes, boolean isForBackup) {
+        this.isForBackup = isForBackup;
         this.customers = customers;
         this.fromTime = fromTime;
         this.window = window.toBuilder();
@@ -53,7 +60,7 @@ final class PageWriter {
 
     /** Returns a writer at the same position, whose page can be discarded. */
     PageWriter copyForTrial() {
-        return new PageWriter(customers, fromTime, buildWindow(), remainingBytes);
+        return new PageWriter(customers, fromTime, buildWindow(), remainingBytes, isForBackup);
     }
 
     /** Returns the first customer who is not finished. */
@@ -85,7 +92,10 @@ final class PageWriter {
         customers.readHeader(digest.high(), digest.low(), header);
         if (fromTime != 0 && header.getCommitTime() <= fromTime) {
             return true;
-        } else if (!Customers.isResident(header.getPlacement())) {
+        } else if (isForBackup) {
+            writeHeader();
+        }
+        if (!Customers.isResident(header.getPlacement())) {
             writeDeparture();
             return true;
         }
@@ -100,6 +110,34 @@ final class PageWriter {
         } catch (DamagedCustomerException _) {
             return false;
         }
+    }
+
+    private void writeHeader() {
+        DigestHeader entry = DigestHeader.newBuilder()
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setHeader(header.toMessage())
+                .build();
+        page.addHeaders(entry);
+        remainingBytes -= entry.getSerializedSize();
+    }
+
+    /** For a backup, adds the present state of the system records that {@code entry} names, and returns their size. */
+    private long addSystemRecords(ChangeEvent.Builder event, JournalReader.Entry entry) {
+        long byteCount = 0;
+        for (ByteString key : isForBackup ? entry.record().getSystemKeysList() : List.<ByteString>of()) {
+            StoredRecord record = customers.getStore().getRecord(digest, key);
+            event.addMutations(
+                    record != null
+                            ? record
+                            : StoredRecord.newBuilder()
+                                    .setKey(key)
+                                    .setDeleted(true)
+                                    .build());
+            byteCount += record == null ? 0 : record.getSerializedSize();
+        }
+        remainingBytes -= byteCount;
+        return byteCount;
     }
 
     private boolean writeResident() {
@@ -124,6 +162,7 @@ final class PageWriter {
         ByteString customerId = journal.readCustomerId(digest, /* fillsCache= */ true);
         window.setCustomerTime(knownTime);
         List<JournalReader.Entry> breaks = new ArrayList<>(1);
+        List<JournalReader.Entry> changes = new ArrayList<>(1);
         journal.visitRecentEntries(digest, knownTime, header.getCommitTime(), entry -> {
             if (entry.followsTime(window.getCustomerTime()) && entry.time() > endTime) {
                 window.setCustomerTime(endTime);
@@ -131,13 +170,25 @@ final class PageWriter {
             } else if (!entry.followsTime(window.getCustomerTime()) || entry.isExpired(header)) {
                 return !breaks.add(entry);
             }
-            if (entry.record().getMutationsCount() > 0) {
-                page.addEvents(entry.toEvent(digest, customerId));
+            if (entry.record().getMutationsCount() > 0
+                    || (isForBackup && entry.record().getSystemKeysCount() > 0)) {
+                changes.add(entry);
             }
             remainingBytes -= entry.sizeBytes();
             window.setCustomerTime(entry.time());
             return entry.time() < header.getCommitTime() && !isFull();
         });
+        long systemBytes = 0;
+        for (JournalReader.Entry change : changes) {
+            ChangeEvent.Builder event = change.toEvent(digest, customerId);
+            systemBytes += addSystemRecords(event, change);
+            page.addEvents(event);
+            if (systemBytes >= MAX_SYSTEM_BYTES) {
+                window.setCustomerTime(change.time());
+                remainingBytes = 0;
+                return;
+            }
+        }
         long time = window.getCustomerTime();
         if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
             startSnapshot(breaks.isEmpty() ? null : breaks.getFirst(), customerId);
@@ -152,11 +203,14 @@ final class PageWriter {
                 || next.record().getKind() == JournalKind.JOURNAL_KIND_CHANGE) {
             startSnapshotAtEnd();
         } else if (next.isCreation()) {
-            addEvent(createSnapshotEvent(next.time(), next.record().getVersion())
+            ChangeEvent.Builder event = createSnapshotEvent(
+                            next.time(), next.record().getVersion())
                     .setCustomerId(customerId)
                     .setFirst(true)
                     .setLast(true)
-                    .setCompleteTime(next.time()));
+                    .setCompleteTime(next.time());
+            addSystemRecords(event, next);
+            addEvent(event);
             window.setCustomerTime(next.time());
         } else {
             startSnapshotAt(next.time(), next.record().getVersion());
@@ -195,27 +249,42 @@ final class PageWriter {
         ChangeEvent.Builder event = createSnapshotEvent(snapshot.getTime(), snapshot.getVersion())
                 .setCustomerId(journal.readCustomerId(digest, /* fillsCache= */ false))
                 .setFirst(snapshot.getNextKey().isEmpty());
-        RecordStore.ScannedSlice slice = customers
-                .getStore()
-                .scanSlice(digest, snapshot.getNextKey(), 0, Math.max(1, remainingBytes), record -> {
-                    boolean isUserRecord = !SystemKeys.isSystemKey(record.getKey());
-                    if (isUserRecord && record.getVersion() <= snapshot.getVersion()) {
-                        event.addMutations(record.toMessage());
-                    }
-                    return isUserRecord;
-                });
-        remainingBytes -= slice.scannedBytes();
+        ByteString nextKey = scanRecords(snapshot.getNextKey(), snapshot.getVersion(), event);
+        while (nextKey != null && SystemKeys.isSystemKey(nextKey) && !isFull()) {
+            nextKey = scanRecords(nextKey, snapshot.getVersion(), event);
+        }
         long completeTime = header.getVersion() == snapshot.getVersion()
                 ? snapshot.getCompleteTime()
                 : Math.max(snapshot.getCompleteTime(), header.getCommitTime());
-        ByteString nextKey = slice.nextKey();
-        if (nextKey == null || SystemKeys.isSystemKey(nextKey)) {
+        if (nextKey == null) {
             event.setLast(true).setCompleteTime(completeTime);
             window.clearSnapshot().setCustomerTime(snapshot.getTime());
         } else {
             window.setSnapshot(snapshot.toBuilder().setNextKey(nextKey).setCompleteTime(completeTime));
         }
         page.addEvents(event);
+    }
+
+    /** Adds the records of a snapshot of {@code version} up to the first omitted system key. Returns where it continues, or null. */
+    private @Nullable ByteString scanRecords(ByteString fromKey, long version, ChangeEvent.Builder event) {
+        List<ByteString> omittedKeys = new ArrayList<>(1);
+        RecordStore.ScannedSlice slice = customers
+                .getStore()
+                .scanSlice(digest, fromKey, 0, Math.max(1, remainingBytes), record -> {
+                    boolean isUserRecord = !SystemKeys.isSystemKey(record.getKey());
+                    if (!isUserRecord && !(isForBackup && SystemKeys.isBackedUp(record.getKey()))) {
+                        return !omittedKeys.add(record.getKey().toByteString());
+                    } else if (!isUserRecord || record.getVersion() <= version) {
+                        event.addMutations(record.toMessage());
+                    }
+                    return true;
+                });
+        remainingBytes -= slice.scannedBytes();
+        ByteString nextKey = omittedKeys.isEmpty() ? slice.nextKey() : omittedKeys.getFirst();
+        if (nextKey == null || !SystemKeys.isSystemKey(nextKey)) {
+            return nextKey;
+        }
+        return isForBackup ? SystemKeys.findBackedUpKey(nextKey) : null;
     }
 
     /** A departure beyond the window is reported too, because it has erased the changes within. */

@@ -9,6 +9,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -44,9 +45,14 @@ final class WindowReader {
      * load or a repair. {@code loader} receives the reads of a batch, and returns whether they should run now.
      */
     ChangePage.@Nullable Builder readPage(
-            RecentChanges recentChanges, long fromTime, FeedWindow window, Digest last, Predicate<Runnable> loader) {
+            RecentChanges recentChanges,
+            ReadChanges command,
+            FeedWindow window,
+            Digest last,
+            Predicate<Runnable> loader) {
         long startNanos = clock.getNowNanos();
-        PageWriter writer = new PageWriter(customers, fromTime, window, maxPageBytes);
+        long fromTime = command.getFromTime();
+        PageWriter writer = new PageWriter(customers, fromTime, window, maxPageBytes, command.hasBackup());
         List<Digest> recent = fromTime == 0
                 ? null
                 : recentChanges.findDigests(

@@ -174,6 +174,7 @@ public final class CustomerLister {
 
         private Response.@Nullable Builder readList(List<Long> commitIndexes) {
             CustomerList.Builder list = CustomerList.newBuilder()
+                    .setHighestTime(partition.getHybridClock().getHighestTime())
                     .setReadPoint(
                             ReadPoint.newBuilder().setIncarnation(incarnation).addAllCommitIndexes(commitIndexes));
             Digest last = Collections.min(List.of(

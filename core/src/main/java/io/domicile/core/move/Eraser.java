@@ -12,6 +12,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.Statements;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -39,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * asks again. A purge removes only what tombstones cover, so a late request cannot harm a customer who has come back.
  */
 final class Eraser {
-
-    private static final int STATEMENT_FORMAT_VERSION = 2;
 
     /** A replica that has not applied the decision after this time copies the customer's tombstone. */
     private static final long COPY_DELAY_MILLIS = 300;
@@ -190,15 +189,13 @@ final class Eraser {
     }
 
     private void signStatement(Job job) {
-        ErasureStatement statement = ErasureStatement.newBuilder()
-                .setFormatVersion(STATEMENT_FORMAT_VERSION)
-                .setClusterId(localShard.getTopology().clusterId())
-                .setNode(localShard.getNodeName())
-                .setDiskId(localShard.getDiskId())
-                .setMoveId(new MoveId(job.getDigest(), job.request.getAttempt()).toString())
-                .setErasedAtMillis(clock.getWallMillis())
-                .setVolume(volume)
-                .build();
+        ErasureStatement statement = Statements.createStatement(
+                localShard.getTopology().clusterId(),
+                localShard.getNodeName(),
+                localShard.getDiskId(),
+                new MoveId(job.getDigest(), job.request.getAttempt()),
+                clock.getWallMillis(),
+                volume);
         CertificateState state = signer.signBody(statement.toByteString(), statement.getErasedAtMillis(), signature -> {
             counters.count(Counter.STATEMENTS_SIGNED);
             finishJob(job, ErasureReply.newBuilder().setStatement(signature));

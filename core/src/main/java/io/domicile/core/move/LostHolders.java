@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.partition.BackupHolders;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.RaftGroup;
@@ -23,6 +24,7 @@ public final class LostHolders {
         return group.getMembership().getReconciling()
                 || group.getHolders().stream()
                         .anyMatch(holder -> HolderSet.isLive(holder)
+                                && !BackupHolders.isBackup(holder)
                                 && holder.getIncarnation() < incarnations.getCurrent()
                                 && !isCurrentDisk(partition, group, holder));
     }

@@ -27,6 +27,7 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.ErasureReply;
 import io.domicile.protocol.wire.ErasureRequest;
@@ -97,6 +98,7 @@ public final class MoveDriver {
     private final Router router;
     private final Border border;
     private final Eraser eraser;
+    private final BackupInbox backupInbox;
     private final Supplier<Settlement> settlementFactory;
     private final Map<Digest, Progress> progressByCustomer = new TreeMap<>();
 
@@ -161,7 +163,13 @@ public final class MoveDriver {
                 customers,
                 purger,
                 this::receiveOwnStatement);
-        settlementFactory = () -> new Settlement(localShard, clock, counters, signer, border, peers, eraser);
+        backupInbox = new BackupInbox(localShard, clock, incarnations, customers, this::receiveBackupStatement);
+        settlementFactory =
+                () -> new Settlement(localShard, clock, counters, signer, border, peers, eraser, backupInbox);
+    }
+
+    public BackupInbox getBackupInbox() {
+        return backupInbox;
     }
 
     /** Schedules the customer's next step, if this shard drives its moves or did so. */
@@ -461,6 +469,15 @@ public final class MoveDriver {
             getSlots(progress.transfer.getDestination()).removeTransfer(progress.transfer);
             progress.transfer.close();
             progress.transfer = null;
+        }
+    }
+
+    private void receiveBackupStatement(long diskId, BackupStatement statement) {
+        Digest digest = new Digest(statement.getDigestHigh(), statement.getDigestLow());
+        Settlement settlement = findSettlement(digest, statement.getAttempt());
+        if (settlement != null) {
+            settlement.receiveBackupStatement(diskId, statement);
+            wakeCustomer(digest);
         }
     }
 

@@ -3,6 +3,7 @@ package io.domicile.core.move;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.BackupHolders;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.peer.Peers;
@@ -17,6 +18,7 @@ import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Decision;
@@ -74,6 +76,7 @@ final class Settlement {
     private final Border border;
     private final Peers peers;
     private final Eraser eraser;
+    private final BackupInbox backups;
     private final Map<Disk, Signed> statements = new HashMap<>();
     private final Map<Disk, CertificateState> refusals = new HashMap<>();
     private final Set<String> retiredJurisdictions = new HashSet<>();
@@ -94,13 +97,15 @@ final class Settlement {
             BackgroundSigner signer,
             Border border,
             Peers peers,
-            Eraser eraser) {
+            Eraser eraser,
+            BackupInbox backups) {
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
         this.border = border;
         this.peers = peers;
         this.eraser = eraser;
+        this.backups = backups;
         receiptSigner = new ReceiptSigner(localShard, clock, signer);
         startMillis = clock.getNowMillis();
     }
@@ -111,6 +116,15 @@ final class Settlement {
         } else {
             refusals.put(new Disk(replicaId, nodeId, diskId), reply.getCertificateState());
         }
+    }
+
+    void receiveBackupStatement(long diskId, BackupStatement answer) {
+        ErasureReply.Builder reply = ErasureReply.newBuilder().setCertificateState(answer.getCertificateState());
+        receiveErasureReply(
+                0,
+                BackupHolders.NODE_ID,
+                diskId,
+                (answer.hasStatement() ? reply.setStatement(answer.getStatement()) : reply).build());
     }
 
     void receiveDecisionReply(BorderMessage message) {
@@ -226,7 +240,11 @@ final class Settlement {
     private List<Holder> listMissingHolders(OwnedCustomer customer, Move move) {
         List<Holder> missingHolders = new ArrayList<>();
         for (Holder holder : move.hasReceipt() ? List.<Holder>of() : getHolders(customer)) {
-            if (HolderSet.isLive(holder) && findStatement(holder) == null) {
+            // A backup has no staged records, so the abort of a move from here leaves it nothing to erase.
+            boolean isExempt = BackupHolders.isBackup(holder)
+                    && move.getState() == MoveState.MOVE_STATE_ABORTING
+                    && !move.getInbound();
+            if (HolderSet.isLive(holder) && !isExempt && findStatement(holder) == null) {
                 missingHolders.add(holder);
             }
         }
@@ -290,6 +308,12 @@ final class Settlement {
     }
 
     private boolean tryRequestStatement(OwnedCustomer customer, Move move, Holder holder) {
+        if (BackupHolders.isBackup(holder)) {
+            return backups.tryRequestStatement(
+                    holder.getDiskId(),
+                    new MoveId(customer.getDigest(), move.getAttempt()),
+                    move.getDecisionSequence());
+        }
         ErasureRequest request = ErasureRequest.newBuilder()
                 .setCustomer(Positions.create(customer.getDigest(), move.getDecisionSequence()))
                 .setAttempt(move.getAttempt())
@@ -355,8 +379,10 @@ final class Settlement {
                 .setSourceJurisdiction(localShard.getJurisdiction().name())
                 .setDestinationJurisdiction(move.getDestinationJurisdiction());
         for (Holder holder : getHolders(customer)) {
-            ReceiptHolder.Builder entry =
-                    ReceiptHolder.newBuilder().setNode(getNodeName(holder)).setDiskId(holder.getDiskId());
+            ReceiptHolder.Builder entry = ReceiptHolder.newBuilder()
+                    .setNode(getNodeName(holder))
+                    .setDiskId(holder.getDiskId())
+                    .setBackup(BackupHolders.isBackup(holder));
             Signed statement = findStatement(holder);
             if (!holder.hasRelease()) {
                 entry = statement != null ? entry.setStatement(statement) : entry.setRetired(true);
@@ -388,6 +414,9 @@ final class Settlement {
 
     /** Returns the disk on which the holder's node was last seen; the holder's own if it was never seen. */
     private long getCurrentDiskId(Holder holder) {
+        if (BackupHolders.isBackup(holder)) {
+            return holder.getDiskId();
+        }
         if (holder.getNodeId() == localShard.getNodeId()) {
             return localShard.getDiskId();
         }
@@ -395,17 +424,22 @@ final class Settlement {
         return diskId != 0 ? diskId : holder.getDiskId();
     }
 
-    /** A holder can be newer than this shard's topology, which has the names for the receipt. */
+    /** A holder can be newer than this shard's topology, which has the names for the receipt. A recovery can lose that of a backup. */
     private boolean knowsAllHolders(OwnedCustomer customer) {
         for (Holder holder : getHolders(customer)) {
-            if (localShard.getTopology().findNode(holder.getNodeId()).isEmpty()) {
+            if (!BackupHolders.isBackup(holder)
+                    && localShard.getTopology().findNode(holder.getNodeId()).isEmpty()) {
                 return false;
             }
         }
-        return true;
+        return BackupHolders.listChanges(localShard.getJurisdiction(), customer.getGroup())
+                .isEmpty();
     }
 
     private String getNodeName(Holder holder) {
+        if (BackupHolders.isBackup(holder)) {
+            return holder.getBackupName();
+        }
         return localShard
                 .getTopology()
                 .findNode(holder.getNodeId())

@@ -280,7 +280,9 @@ public final class Bootstrap {
                 .map(group -> group.getHolders())
                 .filter(holders -> !holders.isEmpty())
                 .limit(1)
-                .flatMap(holders -> holders.stream().limit(Topology.REGION_COUNT))
+                .flatMap(holders -> holders.stream()
+                        .filter(holder -> !BackupHolders.isBackup(holder))
+                        .limit(Topology.REGION_COUNT))
                 .toList();
     }
 

@@ -190,6 +190,9 @@ public final class HolderRegistry {
 
     private List<Holder> listChanges(Partition partition, RaftGroup group) {
         List<Holder> changes = new ArrayList<>();
+        if (partition.getIndex() != localShard.getTopology().getCatalogPartition()) {
+            changes.addAll(BackupHolders.listChanges(localShard.getJurisdiction(), group));
+        }
         for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
             if (replica.isReachable()
                     && group.findHolder(
@@ -220,7 +223,9 @@ public final class HolderRegistry {
     }
 
     private static boolean needsRelease(Partition partition, Holder holder) {
-        return HolderSet.isLive(holder) && partition.getReplicas().hasLeft(holder.getReplicaId());
+        return HolderSet.isLive(holder)
+                && !BackupHolders.isBackup(holder)
+                && partition.getReplicas().hasLeft(holder.getReplicaId());
     }
 
     private void requestReleases(Partition partition, RaftGroup group) {

@@ -54,6 +54,7 @@ final class JournalWriter {
         valueWriter.writeOptionalVarint(JournalRecord.VERSION_FIELD_NUMBER, version);
         if (previous.getSequence() == 0 && !change.isClear()) {
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
+            encodeMutations(change, version);
         } else if (change.isClear() || !Customers.isServed(previous.getPlacement())) {
             // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
@@ -61,11 +62,17 @@ final class JournalWriter {
             valueWriter.writeFixed64(JournalRecord.PREVIOUS_TIME_FIELD_NUMBER, previous.getCommitTime());
             valueWriter.writeVarint(JournalRecord.VERSION_INCREASE_FIELD_NUMBER, version - previous.getVersion());
             valueWriter.writeBytes(JournalRecord.COMMITTED_PART_FIELD_NUMBER, change.getEncodedCommittedPart());
-            for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
-                if (!SystemKeys.isSystemKey(each.getKey())) {
-                    each.setMetadata(each.getVersion() == version ? 0 : each.getVersion(), each.isDeleted(), 0);
-                    each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
-                }
+            encodeMutations(change, version);
+        }
+    }
+
+    private void encodeMutations(ChangeView change, long version) {
+        for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+            if (!SystemKeys.isSystemKey(each.getKey())) {
+                each.setMetadata(each.getVersion() == version ? 0 : each.getVersion(), each.isDeleted(), 0);
+                each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
+            } else if (SystemKeys.isBackedUp(each.getKey())) {
+                valueWriter.writeBytes(JournalRecord.SYSTEM_KEYS_FIELD_NUMBER, each.getKey());
             }
         }
     }

@@ -74,11 +74,12 @@ public final class Partitions implements HostedGroups {
         return activity;
     }
 
-    /** Lists the distinct disks and states in the committed holder sets. */
+    /** Lists the distinct disks of nodes, and their states, in the committed holder sets. */
     public List<HolderDisk> listHolderDisks() {
         if (holderDisks == null) {
             holderDisks = groups.stream()
                     .flatMap(group -> group.getHolders().stream())
+                    .filter(holder -> !BackupHolders.isBackup(holder))
                     .map(HolderDisk::new)
                     .distinct()
                     .toList();

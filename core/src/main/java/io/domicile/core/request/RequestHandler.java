@@ -54,6 +54,7 @@ public final class RequestHandler {
     private static final Set<Request.CommandCase> SHARD_COMMANDS = EnumSet.of(
             Request.CommandCase.GET_SHARD_STATUS,
             Request.CommandCase.RETIRE_DISK,
+            Request.CommandCase.EXCHANGE_ERASURES,
             Request.CommandCase.FORCE_REBUILD,
             Request.CommandCase.RENEW_LEASES,
             Request.CommandCase.GET_TOPOLOGY);
@@ -251,6 +252,10 @@ public final class RequestHandler {
     private Response.@Nullable Builder findShardAnswer(RequestView request, Role role) {
         Permission permission =
                 Requests.getRequiredPermission(request.getCommandCase(), request.isForCatalog(), request.isWrite());
+        if (permission == Permission.READ_FEED
+                && request.toMessage().getReadChanges().hasBackup()) {
+            permission = Permission.BACK_UP;
+        }
         if (!role.hasPermission(permission)) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_PERMISSION_DENIED, role.describeRefusal("the request", permission));

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ApplierRulesTest {
     private static final JavaClasses NODE_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            // A backup agent has a store of its own.
+            .withImportOption(location -> !location.contains("/core/backup/"))
             .importPackages("io.domicile.core", "io.domicile.server");
 
     @ParameterizedTest

@@ -1,0 +1,242 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.runtime.BackgroundSigner;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupPage;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.BackupVerification;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.RepositoryState;
+import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One shard of a backup agent: the repository of the partitions that the nodes' shards of the same index have. One thread calls it,
+ * and receives the callbacks of its store and its client.
+ */
+public final class BackupShard {
+    private static final int MAX_OPEN_REQUEST_COUNT = 16;
+
+    private final AgentSettings settings;
+    private final LocalClock clock;
+    private final Topology topology;
+    private final RecordStore store;
+    private final Repository repository;
+    private final ClusterAccess cluster;
+    private final ErasurePoller erasures;
+    private final CleaningPass cleaning;
+    private final RepositoryVerifier verifier;
+    private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
+
+    /** Those without an open request, in the order of their last one. */
+    private final ArrayDeque<PartitionFollower> idleFollowers = new ArrayDeque<>();
+
+    private final Map<Integer, PartitionProgress> durableProgress = new TreeMap<>();
+
+    /** Is in the store, and becomes durable with the next checkpoint. */
+    private RepositoryState writtenState;
+
+    private long nextCheckpointMillis;
+    private boolean isCheckpointing;
+
+    /** Throws {@link BackupException} if {@code store} has lost state that a repair cannot replace. */
+    public BackupShard(
+            AgentSettings settings,
+            LocalClock clock,
+            RecordStore store,
+            ClusterAccess cluster,
+            BackgroundSigner signer,
+            Volume volume) {
+        this.settings = settings;
+        this.clock = clock;
+        this.store = store;
+        this.cluster = cluster;
+        topology = cluster.getTopology();
+        repository = new Repository(store);
+        store.setRetainsDeletions(false);
+        writtenState = readState();
+        IntStream.range(0, topology.partitionCount())
+                .filter(partition -> topology.getShard(partition) == settings.shardIndex())
+                .forEach(partition -> durableProgress.put(
+                        partition,
+                        PartitionProgress.newBuilder().setPartition(partition).build()));
+        publishState(writtenState);
+        durableProgress.forEach((partition, progress) ->
+                followers.put(partition, new PartitionFollower(settings, clock, repository, topology, progress)));
+        idleFollowers.addAll(followers.values());
+        cleaning = new CleaningPass(
+                settings,
+                clock,
+                repository,
+                writtenState,
+                this::getDurableProgress,
+                digest -> getFollower(digest).requestRepair(digest));
+        verifier = new RepositoryVerifier(store);
+        erasures = new ErasurePoller(
+                settings, clock, repository, cluster, signer, volume, this::createReport, this::forgetKeys);
+    }
+
+    /** The host calls it about every 10 ms. */
+    public void tick() {
+        erasures.tick();
+        sendRequests();
+        if (cleaning.tryStartPass()) {
+            verifier.requestPass(_ -> {});
+        }
+    }
+
+    /** Does a little cleaning, and returns whether more can follow at once. */
+    public boolean runBackgroundStep() {
+        return acceptsChanges() && cleaning.runStep();
+    }
+
+    /** Returns whether a node has said that the operator has retired this repository. The host then stops. */
+    public boolean isRetired() {
+        return erasures.isRetired();
+    }
+
+    public BackupReport createReport() {
+        long earliestTime = 0;
+        long restorePoint = Long.MAX_VALUE;
+        for (PartitionProgress progress : durableProgress.values()) {
+            earliestTime = Math.max(earliestTime, progress.getEarliestTime());
+            restorePoint = Math.min(restorePoint, progress.getRestorePoint());
+        }
+        BackupReport.Builder report =
+                BackupReport.newBuilder().setStoredBytes(store.getStoredBytes()).setProblem(findProblem());
+        if (restorePoint > 0) {
+            report.setEarliestTime(earliestTime).setRestorePoint(restorePoint);
+        }
+        return report.build();
+    }
+
+    /** Answers a query whose first digest is in a partition of this shard, or throws {@link BackupException}. */
+    public BackupPage readPage(BackupQuery query) {
+        Digest first = new Digest(query.getDigestHigh(), query.getDigestLow());
+        PartitionProgress progress = getDurableProgress(first);
+        if (progress.getRestorePoint() == 0 || progress.getRestorePoint() < progress.getEarliestTime()) {
+            throw new BackupException(FailureCode.FAILURE_CODE_UNAVAILABLE, "the first backup is not complete yet");
+        } else if (query.getTime() < progress.getEarliestTime() || query.getTime() > progress.getRestorePoint()) {
+            throw new BackupException(
+                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                    "time %s is outside the backup, which reaches from %s to %s"
+                            .formatted(
+                                    HybridTimes.formatTime(query.getTime()),
+                                    HybridTimes.formatTime(progress.getEarliestTime()),
+                                    HybridTimes.formatTime(progress.getRestorePoint())));
+        }
+        Digest last = Collections.min(List.of(
+                new Digest(query.getLastDigestHigh(), query.getLastDigestLow()),
+                topology.getLastDigest(progress.getPartition())));
+        return new RepositoryReader(repository, query, progress, settings.pageBytes()).readPage(last);
+    }
+
+    /** Reads every byte of the repository. */
+    public void verifyRepository(Consumer<BackupVerification> receiver) {
+        verifier.requestPass(receiver);
+    }
+
+    /** Without the state, the feed is read from the start, so only lost metadata of the store is fatal. */
+    private RepositoryState readState() {
+        if (store.isDamaged()) {
+            throw new BackupException(
+                    FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                    "the repository's metadata is damaged, so it may lack customers and tombstones");
+        }
+        try {
+            return repository.readState();
+        } catch (DamagedCustomerException _) {
+            return RepositoryState.getDefaultInstance();
+        }
+    }
+
+    private void sendRequests() {
+        startCheckpointIfDue();
+        for (int count = idleFollowers.size(); count > 0 && maySendRequest(); count--) {
+            PartitionFollower follower = idleFollowers.remove();
+            if (follower.isDue()) {
+                cluster.sendToPartition(follower.createRequest(), response -> {
+                    follower.receiveResponse(response);
+                    idleFollowers.add(follower);
+                    sendRequests();
+                });
+            } else {
+                idleFollowers.add(follower);
+            }
+        }
+    }
+
+    private boolean maySendRequest() {
+        return followers.size() - idleFollowers.size() < MAX_OPEN_REQUEST_COUNT && acceptsChanges();
+    }
+
+    private boolean acceptsChanges() {
+        return store.getDirtyBytes() < 2 * settings.checkpointBytes() && store.hasCapacity();
+    }
+
+    private void startCheckpointIfDue() {
+        if (!isCheckpointing
+                && (clock.getNowMillis() >= nextCheckpointMillis
+                        || store.getDirtyBytes() >= settings.checkpointBytes())) {
+            nextCheckpointMillis = clock.getNowMillis() + settings.checkpointMillis();
+            runCheckpoint(() -> runCheckpoint(() -> {}));
+        }
+    }
+
+    /** A crash keeps each customer independently, so a position enters the store only after the events before it are durable. */
+    private void runCheckpoint(Runnable onDurable) {
+        RepositoryState.Builder state = RepositoryState.newBuilder();
+        followers.values().forEach(follower -> state.addPartitions(follower.exportProgress()));
+        cleaning.exportState(state);
+        isCheckpointing = true;
+        store.checkpoint(() -> {
+            isCheckpointing = false;
+            publishState(writtenState);
+            writtenState = state.build();
+            repository.writeState(writtenState);
+            onDurable.run();
+        });
+    }
+
+    private void publishState(RepositoryState state) {
+        state.getPartitionsList().forEach(progress -> durableProgress.put(progress.getPartition(), progress));
+    }
+
+    private String findProblem() {
+        if (!store.hasCapacity()) {
+            return "the repository's volume is full";
+        }
+        return followers.values().stream()
+                .map(PartitionFollower::getProblem)
+                .filter(problem -> !problem.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private void forgetKeys(Digest digest) {
+        getFollower(digest).forgetKey(digest);
+        cleaning.forgetErasedKeys();
+    }
+
+    private PartitionFollower getFollower(Digest digest) {
+        return Objects.requireNonNull(followers.get(topology.getPartition(digest)));
+    }
+
+    private PartitionProgress getDurableProgress(Digest digest) {
+        return Objects.requireNonNull(durableProgress.get(topology.getPartition(digest)));
+    }
+}

@@ -1,0 +1,57 @@
+package io.domicile.core.backup;
+
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.PartitionProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the state of a customer's history that is at or nearest to a time. */
+final class ChainSelector {
+    /**
+     * The state of {@code chain} at the cut {@code time}.
+     *
+     * @param nextTime as in {@code BackupCustomer}
+     */
+    record Selection(BackupMatch match, BackupChain chain, long time, long nextTime) {}
+
+    private ChainSelector() {}
+
+    /** Returns {@code chain} with an end, which is the position of its partition if it has none. */
+    static BackupChain boundChain(BackupChain chain, PartitionProgress progress) {
+        if (chain.hasEndTime()) {
+            return chain;
+        }
+        boolean isCurrent = chain.getIncarnation() >= progress.getPosition().getIncarnation();
+        long fromTime = isCurrent ? progress.getPosition().getFromTime() : progress.getPreviousFromTime();
+        return chain.toBuilder()
+                .setEndTime(Math.max(chain.getTime(), fromTime))
+                .setResolvedTime(isCurrent ? progress.getResolvedTime() : progress.getPreviousResolvedTime())
+                .build();
+    }
+
+    /** Returns null if no chain has a whole state. */
+    static @Nullable Selection selectState(List<BackupChain> chains, PartitionProgress progress, long time) {
+        List<BackupChain> complete = chains.stream()
+                .filter(BackupChain::hasCompleteTime)
+                .map(chain -> boundChain(chain, progress))
+                .filter(chain -> chain.getCompleteTime() <= chain.getEndTime())
+                .toList();
+        for (BackupChain chain : complete.reversed()) {
+            if (chain.getCompleteTime() <= time && time <= chain.getResolvedTime()) {
+                return new Selection(BackupMatch.BACKUP_MATCH_EXACT, chain, time, 0);
+            }
+        }
+        long nextTime = 0;
+        for (BackupChain chain : complete.reversed()) {
+            if (chain.getCompleteTime() <= time) {
+                return new Selection(
+                        BackupMatch.BACKUP_MATCH_EARLIER, chain, Math.min(time, chain.getEndTime()), nextTime);
+            } else if (chain.getTime() <= time || chain.equals(complete.getFirst())) {
+                return new Selection(BackupMatch.BACKUP_MATCH_LATER, chain, chain.getCompleteTime(), 0);
+            }
+            nextTime = chain.getCompleteTime();
+        }
+        return null;
+    }
+}

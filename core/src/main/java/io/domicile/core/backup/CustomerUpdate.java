@@ -1,0 +1,171 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
+import io.domicile.protocol.wire.DigestHeader;
+import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the events of one customer in one page into one change of the repository. After a crash the feed repeats events, perhaps
+ * with other snapshots. That is harmless, because every version is a fact about its time.
+ */
+final class CustomerUpdate {
+    private final Repository repository;
+    private final Digest digest;
+    private final PartitionProgress progress;
+    private final int incarnation;
+    private final StoredHeader previous;
+    private final List<StoredRecord> mutations = new ArrayList<>();
+    private StoredHeader header;
+    private @Nullable List<BackupChain> chains;
+    private long lastChangeTime;
+
+    private CustomerUpdate(Repository repository, Digest digest, PartitionProgress progress) {
+        this.repository = repository;
+        this.digest = digest;
+        this.progress = progress;
+        incarnation = progress.getPosition().getIncarnation();
+        previous = repository.readHeader(digest);
+        header = previous;
+    }
+
+    /**
+     * Stores {@code events}, which the nodes have read together with {@code source} in the window that follows {@code progress}.
+     * Returns whether the customer then lacks a snapshot.
+     *
+     * @param isRepair the events are of a snapshot that may replace a damaged history
+     */
+    static boolean applyEvents(
+            Repository repository,
+            PartitionProgress progress,
+            DigestHeader source,
+            List<ChangeEvent> events,
+            boolean isRepair) {
+        CustomerUpdate update = new CustomerUpdate(repository, getDigest(source), progress);
+        if (update.previous.fences(update.incarnation, source.getHeader())) {
+            return false;
+        }
+        update.header = update.previous.adoptHeader(update.incarnation, source.getHeader());
+        if (isRepair && repository.getStore().isCustomerDamaged(update.digest)) {
+            update.header = update.header.eraseHistory();
+        }
+        update.addEvents(events);
+        repository.writeCustomer(update.digest, update.previous, update.header, update.mutations);
+        return update.header.needsSnapshot();
+    }
+
+    static Digest getDigest(DigestHeader customer) {
+        return new Digest(customer.getDigestHigh(), customer.getDigestLow());
+    }
+
+    private void addEvents(List<ChangeEvent> events) {
+        try {
+            for (ChangeEvent event : events) {
+                if (event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_CHANGE) {
+                    addChange(event);
+                } else if (event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT) {
+                    addSnapshotPage(event);
+                }
+            }
+        } catch (DamagedCustomerException _) {
+            // The store has marked the customer, so a repair follows.
+            header = header.withOpenChain(false);
+            return;
+        }
+        if (chains != null) {
+            mutations.add(Repository.encodeChains(chains));
+        }
+    }
+
+    private void addChange(ChangeEvent change) {
+        addVersions(change);
+        lastChangeTime = change.getTime();
+        if (change.getMutationsList().stream().anyMatch(mutation -> !SystemKeys.isSystemKey(mutation.getKey()))) {
+            mutations.add(Versions.encodeWrite(change, new Stamp(incarnation, change.getTime())));
+        }
+    }
+
+    private void addSnapshotPage(ChangeEvent page) {
+        List<BackupChain> list = loadChains();
+        Stamp stamp = new Stamp(incarnation, page.getTime());
+        if (page.getFirst()) {
+            endLastChain(list);
+            if (page.getCustomerId().isEmpty()) {
+                return;
+            }
+            startChain(list, page, stamp);
+        } else if (list.isEmpty() || !Stamp.forStart(list.getLast()).equals(stamp)) {
+            // An erasure has removed the earlier pages.
+            return;
+        }
+        addVersions(page);
+        if (page.getLast()) {
+            BackupChain chain = list.removeLast();
+            list.add(chain.toBuilder()
+                    .setCompleteTime(chain.hasCompleteTime() ? chain.getCompleteTime() : page.getCompleteTime())
+                    .clearEndTime()
+                    .clearResolvedTime()
+                    .build());
+            header = header.withOpenChain(true);
+        }
+    }
+
+    /** A later chain is from before a crash, and the feed will send its successor. One of the same time is continued. */
+    private void startChain(List<BackupChain> list, ChangeEvent page, Stamp stamp) {
+        list.removeIf(chain -> !chain.hasCompleteTime() || stamp.isBefore(Stamp.forStart(chain)));
+        if (list.isEmpty() || Stamp.forStart(list.getLast()).isBefore(stamp)) {
+            list.add(BackupChain.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setTime(page.getTime())
+                    .setVersion(page.getVersion())
+                    .build());
+        }
+        mutations.add(StoredRecord.newBuilder()
+                .setKey(SystemKeys.CUSTOMER_ID)
+                .setValue(page.getCustomerId())
+                .build());
+    }
+
+    private void endLastChain(List<BackupChain> list) {
+        header = header.withOpenChain(false);
+        if (!list.isEmpty()
+                && list.getLast().hasCompleteTime()
+                && !list.getLast().hasEndTime()) {
+            BackupChain chain = ChainSelector.boundChain(list.removeLast(), progress);
+            long endTime = chain.getIncarnation() == incarnation ? lastChangeTime : 0;
+            StoredRecord write = isErased() ? null : repository.findLastWrite(digest, chain, Long.MAX_VALUE);
+            endTime = Math.max(
+                    endTime, write == null ? 0 : Versions.getStamp(write).time());
+            list.add(chain.toBuilder()
+                    .setEndTime(Math.max(endTime, chain.getEndTime()))
+                    .build());
+        }
+    }
+
+    private void addVersions(ChangeEvent event) {
+        Stamp stamp = new Stamp(incarnation, event.getTime());
+        for (StoredRecord mutation : event.getMutationsList()) {
+            long version = mutation.getVersion() != 0 ? mutation.getVersion() : event.getVersion();
+            mutations.add(Versions.encodeMutation(mutation, version, stamp));
+        }
+    }
+
+    private List<BackupChain> loadChains() {
+        if (chains == null) {
+            chains = new ArrayList<>(isErased() ? List.of() : repository.readChains(digest));
+        }
+        return chains;
+    }
+
+    private boolean isErased() {
+        return header.storeGeneration() != previous.storeGeneration();
+    }
+}

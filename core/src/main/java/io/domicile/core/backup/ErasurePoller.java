@@ -1,0 +1,176 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.runtime.BackgroundSigner;
+import io.domicile.core.runtime.Statements;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupErasure;
+import io.domicile.protocol.wire.BackupErasures;
+import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.BackupStatement;
+import io.domicile.protocol.wire.CertificateState;
+import io.domicile.protocol.wire.ErasureStatement;
+import io.domicile.protocol.wire.ExchangeErasures;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * An agent's side of erasure, which does not depend on its position in the feed. It polls the nodes for decided moves, stores each
+ * tombstone, purges, and signs. It keeps no durable state: a leader asks again until it has the statement.
+ */
+final class ErasurePoller {
+    private static final long POLL_MILLIS = 200;
+    private static final long PURGE_INTERVAL_MILLIS = 250;
+    private static final int MAX_JOB_COUNT = 20_000;
+    private static final int MAX_STATEMENTS_PER_REQUEST = 256;
+
+    private record Job(int nodeId, Digest digest, int attempt) {}
+
+    private static final class NodeState {
+        final ArrayDeque<BackupStatement> statements = new ArrayDeque<>();
+        long dueMillis;
+    }
+
+    private final AgentSettings settings;
+    private final LocalClock clock;
+    private final Repository repository;
+    private final ClusterAccess cluster;
+    private final BackgroundSigner signer;
+    private final Volume volume;
+    private final Supplier<BackupReport> reportSource;
+    private final Consumer<Digest> onTombstone;
+    private final Map<Integer, NodeState> nodesById = new HashMap<>();
+    private final Set<Job> openJobs = new HashSet<>();
+    private List<Job> unpurgedJobs = new ArrayList<>();
+
+    /** It starts at -1, because a crash may have interrupted a purge. */
+    private long purgedErasureCount = -1;
+
+    private long nextPurgeMillis;
+    private boolean isRetired;
+
+    /** {@code onTombstone} drops whatever other objects retain of a customer. */
+    ErasurePoller(
+            AgentSettings settings,
+            LocalClock clock,
+            Repository repository,
+            ClusterAccess cluster,
+            BackgroundSigner signer,
+            Volume volume,
+            Supplier<BackupReport> reportSource,
+            Consumer<Digest> onTombstone) {
+        this.settings = settings;
+        this.clock = clock;
+        this.repository = repository;
+        this.cluster = cluster;
+        this.signer = signer;
+        this.volume = volume;
+        this.reportSource = reportSource;
+        this.onTombstone = onTombstone;
+    }
+
+    boolean isRetired() {
+        return isRetired;
+    }
+
+    void tick() {
+        long nowMillis = clock.getNowMillis();
+        for (Topology.Region region : cluster.getTopology()
+                .findJurisdiction(settings.jurisdiction())
+                .orElseThrow()
+                .regions()) {
+            for (Topology.Node node : region.nodes()) {
+                NodeState state = nodesById.computeIfAbsent(node.id(), _ -> new NodeState());
+                if (node.state() != Topology.NodeState.REMOVED && nowMillis >= state.dueMillis) {
+                    pollNode(node.id(), state);
+                }
+            }
+        }
+        if (nowMillis >= nextPurgeMillis
+                && (!unpurgedJobs.isEmpty() || repository.getErasureCount() != purgedErasureCount)) {
+            startPurge();
+        }
+    }
+
+    private void pollNode(int nodeId, NodeState state) {
+        ExchangeErasures.Builder exchange =
+                ExchangeErasures.newBuilder().setDisk(settings.describeDisk()).setReport(reportSource.get());
+        while (!state.statements.isEmpty() && exchange.getStatementsCount() < MAX_STATEMENTS_PER_REQUEST) {
+            exchange.addStatements(state.statements.remove());
+        }
+        state.dueMillis = Long.MAX_VALUE;
+        cluster.sendToShard(
+                nodeId, Request.newBuilder().setExchangeErasures(exchange).build(), response -> {
+                    BackupErasures erasures = response.getBackupErasures();
+                    isRetired |= erasures.getIsRetired();
+                    erasures.getRequestsList().forEach(request -> startJob(nodeId, erasures.getIncarnation(), request));
+                    boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty();
+                    state.dueMillis = clock.getNowMillis() + (hasMore ? 0 : POLL_MILLIS);
+                });
+    }
+
+    private void startJob(int nodeId, int incarnation, BackupErasure request) {
+        Job job = new Job(nodeId, CustomerUpdate.getDigest(request.getCustomer()), request.getAttempt());
+        if (openJobs.size() < MAX_JOB_COUNT
+                && repository.tryWriteTombstone(
+                        job.digest, incarnation, request.getCustomer().getHeader())
+                && openJobs.add(job)) {
+            onTombstone.accept(job.digest);
+            unpurgedJobs.add(job);
+        }
+    }
+
+    private void startPurge() {
+        List<Job> jobs = unpurgedJobs;
+        unpurgedJobs = new ArrayList<>();
+        purgedErasureCount = repository.getErasureCount();
+        nextPurgeMillis = Long.MAX_VALUE;
+        RecordStore store = repository.getStore();
+        store.purge(
+                _ -> {
+                    nextPurgeMillis = clock.getNowMillis() + PURGE_INTERVAL_MILLIS;
+                    jobs.forEach(job -> store.runAfterDeferredErasures(job.digest, () -> signStatement(job)));
+                },
+                () -> {});
+    }
+
+    private void signStatement(Job job) {
+        ErasureStatement statement = Statements.createStatement(
+                cluster.getTopology().clusterId(),
+                settings.backup().name(),
+                settings.backup().parseDiskId(),
+                new MoveId(job.digest, job.attempt),
+                clock.getWallMillis(),
+                volume);
+        CertificateState state = signer.signBody(
+                statement.toByteString(),
+                statement.getErasedAtMillis(),
+                signed -> finishJob(job, BackupStatement.newBuilder().setStatement(signed)));
+        if (state != CertificateState.CERTIFICATE_STATE_VALID) {
+            finishJob(job, BackupStatement.newBuilder().setCertificateState(state));
+        }
+    }
+
+    private void finishJob(Job job, BackupStatement.Builder answer) {
+        openJobs.remove(job);
+        Objects.requireNonNull(nodesById.get(job.nodeId))
+                .statements
+                .add(answer.setDigestHigh(job.digest.high())
+                        .setDigestLow(job.digest.low())
+                        .setAttempt(job.attempt)
+                        .build());
+    }
+}

@@ -1,0 +1,137 @@
+package io.domicile.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.BackupChains;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.RepositoryState;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The headers and histories of the customers of one shard, in a store of their own. The methods that read a history throw {@link
+ * DamagedCustomerException}.
+ */
+final class Repository {
+    private static final Digest STATE_DIGEST = Digest.MAX;
+    private static final ByteString STATE_KEY = ByteString.copyFromUtf8("state");
+
+    private final RecordStore store;
+    private long erasureCount;
+
+    Repository(RecordStore store) {
+        this.store = store;
+    }
+
+    RecordStore getStore() {
+        return store;
+    }
+
+    /** Counts the erased histories, whose bytes the next purge overwrites. */
+    long getErasureCount() {
+        return erasureCount;
+    }
+
+    RepositoryState readState() {
+        StoredRecord record = store.getRecord(STATE_DIGEST, STATE_KEY);
+        return record == null
+                ? RepositoryState.getDefaultInstance()
+                : Slice.copyOf(record.getValue()).parseMessage(RepositoryState.parser());
+    }
+
+    void writeState(RepositoryState state) {
+        CustomerHeader previous = store.getHeader(STATE_DIGEST);
+        store.apply(
+                STATE_DIGEST,
+                CustomerHeader.newBuilder()
+                        .setSequence(previous == null ? 1 : previous.getSequence() + 1)
+                        .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                        .build(),
+                /* clear= */ true,
+                List.of(StoredRecord.newBuilder()
+                        .setKey(STATE_KEY)
+                        .setValue(state.toByteString())
+                        .build()));
+    }
+
+    StoredHeader readHeader(Digest digest) {
+        CustomerHeader stored = store.getHeader(digest);
+        return stored == null ? StoredHeader.UNKNOWN : StoredHeader.decode(stored);
+    }
+
+    /** Atomically replaces the {@code previous} header, erases the history if {@code next} says so, and applies {@code mutations}. */
+    void writeCustomer(Digest digest, StoredHeader previous, StoredHeader next, List<StoredRecord> mutations) {
+        boolean erases = next.storeGeneration() != previous.storeGeneration();
+        erasureCount += erases ? 1 : 0;
+        if (!mutations.isEmpty() || !next.equals(previous)) {
+            store.apply(digest, next.encode(), erases, mutations);
+        }
+    }
+
+    /** Stores a header that has no contents with it. Returns false if it is of an earlier incarnation. */
+    boolean tryWriteTombstone(Digest digest, int incarnation, CustomerHeader header) {
+        StoredHeader previous = readHeader(digest);
+        if (!previous.fences(incarnation, header)) {
+            writeCustomer(digest, previous, previous.adoptHeader(incarnation, header), List.of());
+        }
+        return incarnation >= previous.incarnation();
+    }
+
+    List<BackupChain> readChains(Digest digest) {
+        StoredRecord record = store.getRecord(digest, Versions.CHAINS);
+        return record == null
+                ? List.of()
+                : Slice.copyOf(record.getValue())
+                        .parseMessage(BackupChains.parser())
+                        .getChainsList();
+    }
+
+    static StoredRecord encodeChains(List<BackupChain> chains) {
+        return StoredRecord.newBuilder()
+                .setKey(Versions.CHAINS)
+                .setValue(BackupChains.newBuilder().addAllChains(chains).build().toByteString())
+                .build();
+    }
+
+    /** Returns the last write of {@code chain} up to {@code time}, or null. */
+    @Nullable
+    StoredRecord findLastWrite(Digest digest, BackupChain chain, long time) {
+        StoredRecord write = findFirstRecord(
+                digest,
+                Versions.createKey(Versions.WRITES, new Stamp(chain.getIncarnation(), time)),
+                Versions.skipVersions(Versions.WRITES),
+                /* reverse= */ false);
+        return write == null || Versions.getStamp(write).isBefore(Stamp.forStart(chain)) ? null : write;
+    }
+
+    /** Returns the first write after {@code stamp} in the same incarnation, or null. */
+    @Nullable
+    StoredRecord findNextWrite(Digest digest, Stamp stamp) {
+        return findFirstRecord(
+                digest,
+                Versions.createKey(Versions.WRITES, new Stamp(stamp.incarnation(), Long.MAX_VALUE)),
+                Versions.createKey(Versions.WRITES, stamp),
+                /* reverse= */ true);
+    }
+
+    long countWritesAfter(Digest digest, Stamp stamp, long maxCount) {
+        long[] count = {0};
+        store.scanRecords(
+                digest, Versions.WRITES, Versions.createKey(Versions.WRITES, stamp), false, _ -> ++count[0] < maxCount);
+        return count[0];
+    }
+
+    private @Nullable StoredRecord findFirstRecord(
+            Digest digest, ByteString fromKey, ByteString toKey, boolean reverse) {
+        List<StoredRecord> records = new ArrayList<>(1);
+        store.scanRecords(digest, fromKey, toKey, reverse, record -> !records.add(record));
+        return records.isEmpty() ? null : records.getFirst();
+    }
+}

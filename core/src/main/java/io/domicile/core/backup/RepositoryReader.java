@@ -1,0 +1,218 @@
+package io.domicile.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupPage;
+import io.domicile.protocol.wire.BackupPosition;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the customers of a repository as they were at one time, in pages. It keeps nothing between two pages. */
+final class RepositoryReader {
+    private static final int CUSTOMER_OVERHEAD_BYTES = 256;
+    private static final int LISTED_CUSTOMER_COUNT = 256;
+    private static final long MAX_COUNTED_WRITES = 1_000_000;
+
+    /** After so many unneeded versions of one key, a new scan is cheaper. */
+    private static final int MAX_SKIPPED_VERSIONS = 32;
+
+    private final Repository repository;
+    private final RecordStore store;
+    private final BackupQuery query;
+    private final PartitionProgress progress;
+    private final BackupPage.Builder page = BackupPage.newBuilder();
+    private long remainingBytes;
+
+    /** {@code progress} is the durable one of the query's partition. */
+    RepositoryReader(Repository repository, BackupQuery query, PartitionProgress progress, long maxBytes) {
+        this.repository = repository;
+        this.query = query;
+        this.progress = progress;
+        store = repository.getStore();
+        remainingBytes = maxBytes;
+    }
+
+    /** Reads up to {@code last} inclusive. Call it once. */
+    BackupPage readPage(Digest last) {
+        Digest first = new Digest(query.getDigestHigh(), query.getDigestLow());
+        List<RecordStore.IndexEntry> entries = store.listCustomers(first, last, LISTED_CUSTOMER_COUNT);
+        for (RecordStore.IndexEntry entry : entries) {
+            Digest digest = entry.digest();
+            if (remainingBytes <= 0) {
+                return page.setNext(createQuery(digest)).build();
+            }
+            BackupPosition position = readCustomer(digest, query.hasPosition() && digest.equals(first));
+            if (position != null) {
+                return page.setNext(createQuery(digest).setPosition(position)).build();
+            }
+        }
+        if (entries.size() == LISTED_CUSTOMER_COUNT
+                && !entries.getLast().digest().equals(last)) {
+            page.setNext(createQuery(entries.getLast().digest().getSuccessor()));
+        }
+        return page.build();
+    }
+
+    private BackupQuery.Builder createQuery(Digest first) {
+        return query.toBuilder()
+                .setDigestHigh(first.high())
+                .setDigestLow(first.low())
+                .clearPosition();
+    }
+
+    /** Returns null once the customer is finished. */
+    private @Nullable BackupPosition readCustomer(Digest digest, boolean continues) {
+        remainingBytes -= CUSTOMER_OVERHEAD_BYTES;
+        StoredHeader header = repository.readHeader(digest);
+        BackupCustomer.Builder customer =
+                page.addCustomersBuilder().setDigestHigh(digest.high()).setDigestLow(digest.low());
+        try {
+            if (continues && query.getPosition().getGeneration() != header.storeGeneration()) {
+                throw new BackupException(
+                        FailureCode.FAILURE_CODE_MOVING,
+                        "the history of customer " + digest + " was erased while it was read");
+            }
+            BackupPosition position = continues ? query.getPosition() : startCustomer(digest, header, customer);
+            position = position == null ? null : readRecords(digest, position, header, customer);
+            customer.setLast(position == null);
+            return position;
+        } catch (DamagedCustomerException e) {
+            throw new BackupException(
+                    FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                    "the history of customer " + digest + " is damaged in the repository",
+                    e);
+        }
+    }
+
+    private @Nullable BackupPosition startCustomer(
+            Digest digest, StoredHeader header, BackupCustomer.Builder customer) {
+        customer.setFirst(true)
+                .setHeader(header.source())
+                .setIncarnation(header.incarnation())
+                .setPartitionIncarnation(
+                        progress.getPosition().getFromTime() != 0
+                                ? progress.getPosition().getIncarnation()
+                                : header.incarnation());
+        remainingBytes -= header.source().getSerializedSize();
+        ChainSelector.Selection selection =
+                ChainSelector.selectState(repository.readChains(digest), progress, query.getTime());
+        if (selection == null) {
+            return null;
+        }
+        BackupChain chain = selection.chain();
+        Stamp end = includeDecidedPart(digest, new Stamp(chain.getIncarnation(), selection.time()), chain);
+        StoredRecord write = repository.findLastWrite(digest, chain, end.time());
+        customer.setMatch(selection.match())
+                .setTime(selection.time())
+                .setNextTime(selection.nextTime())
+                .setVersion(write == null ? chain.getVersion() : Versions.getCustomerVersion(write));
+        if (query.getCountsLaterWrites()) {
+            customer.setLaterWriteCount(repository.countWritesAfter(digest, end, MAX_COUNTED_WRITES));
+        }
+        return BackupPosition.newBuilder()
+                .setGeneration(header.storeGeneration())
+                .setIncarnation(chain.getIncarnation())
+                .setStartTime(chain.getTime())
+                .setEndTime(end.time())
+                .setNextKey(Versions.FIRST_RECORD)
+                .build();
+    }
+
+    /** A customer is locked from a prepare to its resolve, so only its next write can have been decided before the cut. */
+    private Stamp includeDecidedPart(Digest digest, Stamp cut, BackupChain chain) {
+        StoredRecord write = repository.findNextWrite(digest, cut);
+        return write != null
+                        && Versions.getEffectiveTime(write) <= cut.time()
+                        && Versions.getStamp(write).time() <= chain.getEndTime()
+                ? Versions.getStamp(write)
+                : cut;
+    }
+
+    private @Nullable BackupPosition readRecords(
+            Digest digest, BackupPosition position, StoredHeader header, BackupCustomer.Builder customer) {
+        ByteString endKey = query.getIncludesSystemRecords() ? Versions.END : Versions.FIRST_SYSTEM_RECORD;
+        ByteString key = position.getNextKey();
+        do {
+            VersionScan scan = new VersionScan(position, endKey, header.source().getWatermarkMillis(), customer);
+            RecordStore.ScannedSlice slice =
+                    store.scanSlice(digest, key, 0, Math.max(1, remainingBytes), scan::visitVersion);
+            remainingBytes -= Math.max(1, slice.scannedBytes());
+            key = scan.findNextKey(slice.nextKey());
+        } while (key != null && remainingBytes > 0);
+        if (key != null) {
+            return position.toBuilder().setNextKey(key).build();
+        }
+        StoredRecord id = query.getIncludesSystemRecords() ? store.getRecord(digest, SystemKeys.CUSTOMER_ID) : null;
+        if (id != null) {
+            customer.addRecords(id);
+        }
+        return null;
+    }
+
+    /** Selects the first version of each key that is not after the end of a position. */
+    private static final class VersionScan {
+        private final Stamp start;
+        private final Stamp end;
+        private final Slice endKey;
+        private final long watermarkMillis;
+        private final BackupCustomer.Builder customer;
+        private ByteString prefix = ByteString.EMPTY;
+        private boolean hasSelected;
+        private int skippedCount;
+        private boolean isFinished;
+
+        VersionScan(BackupPosition position, ByteString endKey, long watermarkMillis, BackupCustomer.Builder customer) {
+            start = new Stamp(position.getIncarnation(), position.getStartTime());
+            end = new Stamp(position.getIncarnation(), position.getEndTime());
+            this.endKey = Slice.copyOf(endKey);
+            this.watermarkMillis = watermarkMillis;
+            this.customer = customer;
+        }
+
+        boolean visitVersion(RecordView version) {
+            isFinished = version.getKey().compareBytes(endKey) >= 0;
+            if (isFinished) {
+                return false;
+            }
+            ByteString versionPrefix = Versions.getPrefix(version.getKey());
+            if (!versionPrefix.equals(prefix)) {
+                prefix = versionPrefix;
+                hasSelected = false;
+                skippedCount = 0;
+            }
+            Stamp stamp = Versions.getStamp(version.getKey());
+            if (hasSelected || end.isBefore(stamp)) {
+                return ++skippedCount < MAX_SKIPPED_VERSIONS;
+            }
+            hasSelected = true;
+            boolean isExpired = version.getExpiresAtMillis() != 0 && version.getExpiresAtMillis() <= watermarkMillis;
+            if (!stamp.isBefore(start) && !Versions.isDeletion(version) && !isExpired) {
+                customer.addRecords(Versions.decodeMutation(version));
+            }
+            return true;
+        }
+
+        /** Returns where the next scan starts, or null after the last key. */
+        @Nullable
+        ByteString findNextKey(@Nullable ByteString sliceEnd) {
+            if (isFinished || (sliceEnd == null && skippedCount < MAX_SKIPPED_VERSIONS)) {
+                return null;
+            } else if (prefix.isEmpty()) {
+                return sliceEnd;
+            }
+            ByteString neededKey = hasSelected ? Versions.skipVersions(prefix) : Versions.createKey(prefix, end);
+            return sliceEnd == null || Versions.isBefore(sliceEnd, neededKey) ? neededKey : sliceEnd;
+        }
+    }
+}

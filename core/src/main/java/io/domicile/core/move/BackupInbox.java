@@ -1,0 +1,117 @@
+package io.domicile.core.move;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupErasures;
+import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.BackupStatement;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.ExchangeErasures;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Holds the requests for statements until a backup agent polls for them, and its last report. A settlement repeats its request, so
+ * a lost answer only costs time.
+ */
+public final class BackupInbox {
+    /** Each needs a header, which may have to be read from the disk. */
+    private static final int MAX_REQUESTS_PER_POLL = 32;
+
+    private static final int MAX_QUEUED_REQUESTS = 20_000;
+
+    private static final class Agent {
+        /** The values are the sequence numbers of the decisions. */
+        final LinkedHashMap<MoveId, Long> requests = new LinkedHashMap<>();
+
+        BackupReport report = BackupReport.getDefaultInstance();
+        long reportMillis;
+    }
+
+    private final LocalShard localShard;
+    private final LocalClock clock;
+    private final Incarnations incarnations;
+    private final Customers customers;
+    private final BiConsumer<Long, BackupStatement> statementReceiver;
+    private final Map<Long, Agent> agentsByDiskId = new HashMap<>();
+
+    /** {@code statementReceiver} also gets the id of the agent's disk. */
+    BackupInbox(
+            LocalShard localShard,
+            LocalClock clock,
+            Incarnations incarnations,
+            Customers customers,
+            BiConsumer<Long, BackupStatement> statementReceiver) {
+        this.localShard = localShard;
+        this.clock = clock;
+        this.incarnations = incarnations;
+        this.customers = customers;
+        this.statementReceiver = statementReceiver;
+    }
+
+    /** Returns false if the agent is not polling, or has too many requests. */
+    boolean tryRequestStatement(long diskId, MoveId moveId, long decisionSequence) {
+        Agent agent = agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent());
+        boolean hasSpace = agent.requests.size() < MAX_QUEUED_REQUESTS;
+        if (hasSpace) {
+            agent.requests.put(moveId, decisionSequence);
+        }
+        return hasSpace && clock.getNowMillis() - agent.reportMillis < Limits.BACKUP_SILENCE_MILLIS;
+    }
+
+    public BackupErasures exchangeErasures(ExchangeErasures exchange) {
+        long diskId = exchange.getDisk().getDiskId();
+        Topology.Backup backup = localShard
+                .getJurisdiction()
+                .findBackup(exchange.getDisk().getName())
+                .orElse(null);
+        BackupErasures.Builder answer = BackupErasures.newBuilder()
+                .setIncarnation(incarnations.getCurrent())
+                .setIsRetired(backup != null && backup.retired());
+        Agent agent = backup != null && backup.parseDiskId() == diskId
+                ? agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent())
+                : agentsByDiskId.get(diskId);
+        if (agent == null) {
+            return answer.build();
+        }
+        agent.report = exchange.getReport();
+        agent.reportMillis = clock.getNowMillis();
+        exchange.getStatementsList().forEach(statement -> statementReceiver.accept(diskId, statement));
+        for (int count = 0; count < MAX_REQUESTS_PER_POLL && !agent.requests.isEmpty(); count++) {
+            Map.Entry<MoveId, Long> request = agent.requests.pollFirstEntry();
+            Digest digest = request.getKey().digest();
+            CustomerHeader header = customers.getHeader(digest);
+            // The replica may have been removed or replaced since.
+            if (header.getSequence() >= request.getValue()) {
+                answer.addRequestsBuilder()
+                        .setAttempt(request.getKey().attempt())
+                        .getCustomerBuilder()
+                        .setDigestHigh(digest.high())
+                        .setDigestLow(digest.low())
+                        .setHeader(header);
+            }
+        }
+        return answer.setHasMore(!agent.requests.isEmpty()).build();
+    }
+
+    public List<BackupReport> listReports() {
+        return localShard.getJurisdiction().listActiveBackups().stream()
+                .map(backup -> {
+                    Agent agent = agentsByDiskId.getOrDefault(backup.parseDiskId(), new Agent());
+                    return agent.report.toBuilder()
+                            .setName(backup.name())
+                            .setAgeMillis(clock.getNowMillis() - agent.reportMillis)
+                            .build();
+                })
+                .toList();
+    }
+}
