@@ -52,9 +52,11 @@ tests:
       - {series: 'domicile_damaged_customers{job="domicile",instance="bad",shard="0"}', values: '1x60'}
       - {series: 'domicile_quarantined_customers{job="domicile",instance="ok",shard="0"}', values: '0 1 0x58'}
       - {series: 'domicile_quarantined_customers{job="domicile",instance="bad",shard="0"}', values: '1x60'}
+      - {series: 'domicile_backup_lag_seconds{job="domicile",instance="ok",shard="0"}', values: '3x60'}
+      - {series: 'domicile_backup_lag_seconds{job="domicile",instance="bad",shard="0"}', values: '3+60x60'}
       - {series: 'domicile_shard_slow{job="domicile",instance="ok",shard="0"}', values: '1x3 0x56'}
       - {series: 'domicile_shard_slow{job="domicile",instance="bad",shard="0"}', values: '1x60'}
     promql_expr_test:
       - expr: count by (instance) (count by (instance, alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: '{instance="bad"}', value: 20}]
+        exp_samples: [{labels: '{instance="bad"}', value: 21}]

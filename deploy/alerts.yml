@@ -177,3 +177,11 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has customers that it cannot repair from another replica."
           action: "Run domicile status, and start any node that is down. The log names each customer's digest."
+
+      - alert: DomicileBackupBehind
+        expr: domicile_backup_lag_seconds > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A backup agent lacks recent writes. While it is down, no move or erasure is done."
+          action: "Run domicile backup list. Start the agent, or enlarge its volume."

@@ -461,6 +461,7 @@ paths:
                   jurisdictions: {type: array, items: {type: object}}
                   moves: {type: array, items: {type: object}}
                   disks_to_retire: {type: array, items: {type: object}}
+                  backups: {type: array, items: {type: object}}
         "403": {$ref: "#/components/responses/Error403"}
   /v1/admin:
     post:
@@ -775,7 +776,7 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Error422:
       description: The idempotency key was used with a different request.
-      x-codes: [idempotency_mismatch]
+      x-codes: [idempotency_mismatch, write_undone]
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -1048,6 +1049,7 @@ components:
           type: boolean
           description: False if the file system may have kept the erased bytes. Absent if the disk is retired, and in version 1.
         file_system: {type: string, description: Present together with overwritten.}
+        backup: {type: boolean, description: Present only if the holder is a backup agent.}
     Signed:
       type: object
       required: [body_base64, signature_base64, certificate_base64]
@@ -1074,6 +1076,7 @@ components:
             - too_large
             - wrong_jurisdiction
             - idempotency_mismatch
+            - write_undone
             - records_damaged
             - epoch_required
             - overloaded

@@ -1,6 +1,7 @@
 package io.domicile.cli;
 
 import io.domicile.cli.audit.AuditCommand;
+import io.domicile.cli.backup.BackupCommand;
 import io.domicile.cli.bench.BenchCommand;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
@@ -125,6 +126,7 @@ public final class Main {
                 new ImportCommand(console),
                 new ExportCommand(console),
                 new FeedCommand(console),
+                new BackupCommand(console),
                 new StatusCommand(console),
                 new HistoryCommand(console),
                 new ConsoleCommand(console),

@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +147,10 @@ public final class BlockingClient {
 
     public Placement restoreCustomer(String customerId, List<Operation> puts, RestoreOptions options) {
         return awaitResult(() -> client.restoreCustomer(customerId, puts, options));
+    }
+
+    Placement restoreRecords(RestoreRecords part) {
+        return awaitResult(() -> client.restoreRecords(part));
     }
 
     public Placement releaseCustomer(String customerId) {

@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -378,17 +379,31 @@ public final class DomicileClient implements AutoCloseable {
      */
     public CompletableFuture<Placement> restoreCustomer(
             String customerId, List<Operation> puts, RestoreOptions options) {
-        Supplier<CompletableFuture<Placement>> part = () ->
-                sender.sendRequest(() -> encoder.encodeRestore(customerId, puts, options), decoder::decodePlacement);
+        try {
+            // A message would replace the unpaired surrogates of an id.
+            encoder.computeDigest(customerId);
+            return restoreRecords(RequestEncoder.createRestore(customerId, puts, options));
+        } catch (DomicileException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    CompletableFuture<Placement> restoreRecords(RestoreRecords restore) {
+        String customerId = restore.getCustomerId();
+        Supplier<CompletableFuture<Placement>> part = () -> sender.sendRequest(
+                () -> encoder.encodeCommand(
+                        customerId, Request.newBuilder().setRestoreRecords(restore), RequestOptions.DEFAULT),
+                decoder::decodePlacement);
         return part.get().exceptionallyCompose(error -> {
             if (!(error instanceof DomicileException failure)
                     || failure.getCode() != ErrorCode.CUSTOMER_NOT_FOUND
-                    || options.previousEpoch() != 0) {
+                    || restore.hasExpectedVersion()
+                    || restore.getPreviousEpoch() != 0) {
                 return CompletableFuture.failedFuture(error);
             }
             // A lost customer is not resident, so no contents may be sent until this request has succeeded.
             PrepareRestore.Builder preparation =
-                    PrepareRestore.newBuilder().setAcceptsLostKeys(options.acceptsLostKeys());
+                    PrepareRestore.newBuilder().setAcceptsLostKeys(restore.getAcceptsLostKeys());
             return sendQuarantineCommand(customerId, Request.newBuilder().setPrepareRestore(preparation))
                     .thenCompose(placement -> part.get());
         });

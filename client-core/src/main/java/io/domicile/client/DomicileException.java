@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 public final class DomicileException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final Map<FailureCode, ErrorCode> CODES_BY_WIRE_CODE = Stream.of(ErrorCode.values())
+            .filter(code -> code != ErrorCode.WRITE_UNDONE)
             .collect(Collectors.toMap(code -> FailureCode.valueOf("FAILURE_CODE_" + code.name()), code -> code));
 
     private final ErrorCode code;
@@ -26,7 +27,13 @@ public final class DomicileException extends RuntimeException {
     }
 
     DomicileException(Failure failure, RequestTrace trace) {
-        this(Objects.requireNonNull(CODES_BY_WIRE_CODE.get(failure.getCode())), failure, trace, false);
+        this(
+                failure.getWriteUndone()
+                        ? ErrorCode.WRITE_UNDONE
+                        : Objects.requireNonNull(CODES_BY_WIRE_CODE.get(failure.getCode())),
+                failure,
+                trace,
+                false);
     }
 
     private DomicileException(ErrorCode code, Failure failure, RequestTrace trace, boolean hasStackTrace) {
@@ -80,6 +87,10 @@ public final class DomicileException extends RuntimeException {
 
     public RequestTrace getTrace() {
         return trace;
+    }
+
+    Failure getFailure() {
+        return failure;
     }
 
     FailureCode getWireCode() {

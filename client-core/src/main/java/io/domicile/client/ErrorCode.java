@@ -13,6 +13,8 @@ public enum ErrorCode {
     MOVE_IN_PROGRESS(false),
     CONDITION_FAILED(false),
     IDEMPOTENCY_MISMATCH(false),
+    /** The idempotency key belongs to a write that {@code backup restore} has undone. */
+    WRITE_UNDONE(false),
     /** Send the request again from the hinted jurisdiction, with the same idempotency key. */
     WRONG_JURISDICTION(false),
     /** The customer's records are damaged on every replica, until an operator restores or erases it. */

@@ -2,9 +2,11 @@ package io.domicile.client;
 
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -62,6 +64,19 @@ public final class OperatorCalls {
     /** Sends a request without contents that names its customer by digest, such as a {@code transaction_control}. */
     public static CompletableFuture<Response> sendRequest(DomicileClient client, Request request) {
         return client.sendRequest(request);
+    }
+
+    /** Sends one part of a restore, which may come from a backup. */
+    public static Placement restoreRecords(BlockingClient client, RestoreRecords part) {
+        return client.restoreRecords(part);
+    }
+
+    public static Failure getFailure(DomicileException error) {
+        return error.getFailure();
+    }
+
+    public static DomicileException createError(Failure failure) {
+        return new DomicileException(failure, RequestTrace.NOT_SENT);
     }
 
     /** Returns the failure of a transaction across customers whose part at {@code index} has {@code error}. */

@@ -170,7 +170,7 @@ final class RequestEncoder {
         return new Slice().wrap(command.build().toByteArray());
     }
 
-    Slice encodeRestore(String customerId, List<Operation> puts, RestoreOptions options) {
+    static RestoreRecords createRestore(String customerId, List<Operation> puts, RestoreOptions options) {
         RestoreRecords.Builder restore = RestoreRecords.newBuilder()
                 .setCustomerId(customerId)
                 .setPreviousEpoch(options.previousEpoch())
@@ -181,7 +181,7 @@ final class RequestEncoder {
             put.writeFields(writer);
             restore.addOperations(writer.getSlice().parseMessage(io.domicile.protocol.wire.Operation.parser()));
         }
-        return encodeCommand(customerId, Request.newBuilder().setRestoreRecords(restore), RequestOptions.DEFAULT);
+        return restore.build();
     }
 
     private ProtoWriter beginRequest(

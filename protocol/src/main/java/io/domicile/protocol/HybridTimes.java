@@ -12,6 +12,11 @@ public final class HybridTimes {
         return Instant.EPOCH.plus(time, ChronoUnit.MICROS).toString();
     }
 
+    /** Returns the time since {@code time} to a tenth of a second, or 0 if it is later than {@code now}. */
+    public static double measureAgeSeconds(long time, Instant now) {
+        return Math.round(Math.max(0, fromInstant(now) - time) / 1e5) / 10.0;
+    }
+
     public static long fromInstant(Instant instant) {
         return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
     }

@@ -5,7 +5,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Stops the process after an error that leaves a shard's state unknown. A restart recovers from the disk. */
-final class FatalErrors {
+public final class FatalErrors {
     /** EX_SOFTWARE of sysexits.h. */
     static final int EXIT_STATUS = 70;
 
@@ -14,7 +14,7 @@ final class FatalErrors {
     private FatalErrors() {}
 
     /** Never returns. It skips the shutdown hooks, which would call into the failed shard. */
-    static void haltProcess(Throwable error) {
+    public static void haltProcess(Throwable error) {
         try {
             LOG.error(
                     "Stopping after a fatal error; check the disk and restart the node: {}",

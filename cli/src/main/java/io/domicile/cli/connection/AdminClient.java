@@ -228,7 +228,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** TLS errors state their reason only in the innermost cause. */
-    private static String describeError(Throwable error) {
+    static String describeError(Throwable error) {
         return error.getCause() != null
                 ? describeError(error.getCause())
                 : requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());

@@ -4,6 +4,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Dialer;
 import io.domicile.transport.HandshakeException;
+import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,8 +24,9 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
-/** One HTTP request to a node, on a connection of its own. It reaches and authenticates the node as the Java client does. */
+/** One HTTP request to a node or a backup agent, on a connection of its own. It reaches and authenticates the node as the Java client does. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes the result, which closes the connection.
 final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
@@ -32,13 +34,15 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     private final TlsContexts tls;
     private final FullHttpRequest request;
+    private final Predicate<Identity> isExpectedServer;
     private final Runnable onSend;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
     record Result(int status, byte[] body) {}
 
-    private HttpCall(TlsContexts tls, FullHttpRequest request, Runnable onSend) {
+    private HttpCall(TlsContexts tls, FullHttpRequest request, Predicate<Identity> isExpectedServer, Runnable onSend) {
+        this.isExpectedServer = isExpectedServer;
         this.onSend = onSend;
         this.tls = tls;
         this.request = request;
@@ -47,16 +51,34 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
     /** Sends a GET if {@code body} is empty, and otherwise a POST. {@code onSend} runs before the request leaves. */
     static CompletableFuture<Result> sendRequest(
             EventLoop loop, TlsContexts tls, Topology.Node node, String path, byte[] body, Runnable onSend) {
+        return sendRequest(
+                loop, tls, node.host(), node.httpPort(), server -> server.role() == Role.NODE, path, body, onSend);
+    }
+
+    static CompletableFuture<Result> sendRequest(
+            EventLoop loop, TlsContexts tls, Topology.Backup backup, String path, byte[] body) {
+        Predicate<Identity> isAgent =
+                server -> server.role() == Role.BACKUP && server.name().equals(backup.name());
+        return sendRequest(loop, tls, backup.host(), backup.port(), isAgent, path, body, () -> {});
+    }
+
+    private static CompletableFuture<Result> sendRequest(
+            EventLoop loop,
+            TlsContexts tls,
+            String host,
+            int port,
+            Predicate<Identity> isExpectedServer,
+            String path,
+            byte[] body,
+            Runnable onSend) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 body.length == 0 ? HttpMethod.GET : HttpMethod.POST,
                 path,
                 Unpooled.wrappedBuffer(body));
-        request.headers()
-                .set("Host", NetUtil.toSocketAddressString(node.host(), node.httpPort()))
-                .setInt("Content-Length", body.length);
-        HttpCall call = new HttpCall(tls, request, onSend);
-        Dialer.dialHost(loop, node.host(), node.httpPort(), call::initChannel).addListener(dialing -> {
+        request.headers().set("Host", NetUtil.toSocketAddressString(host, port)).setInt("Content-Length", body.length);
+        HttpCall call = new HttpCall(tls, request, isExpectedServer, onSend);
+        Dialer.dialHost(loop, host, port, call::initChannel).addListener(dialing -> {
             if (!dialing.isSuccess()) {
                 call.result.completeExceptionally(dialing.cause());
             }
@@ -69,10 +91,9 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
         if (event instanceof SslHandshakeCompletionEvent completion) {
             if (!completion.isSuccess()) {
                 result.completeExceptionally(completion.cause());
-            } else if (tls.authenticatePeer(context.pipeline().get(SslHandler.class))
-                            .role()
-                    != Role.NODE) {
-                throw new HandshakeException("the server's certificate is not a node's");
+            } else if (!isExpectedServer.test(
+                    tls.authenticatePeer(context.pipeline().get(SslHandler.class)))) {
+                throw new HandshakeException("the server's certificate is not that of the node or agent");
             } else {
                 onSend.run();
                 context.writeAndFlush(request);

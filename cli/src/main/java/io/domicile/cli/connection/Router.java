@@ -188,6 +188,12 @@ public final class Router implements AutoCloseable {
                 jurisdiction, name -> new AdminClient(name, this::getTopology, credentialSource.apply(name)));
     }
 
+    /** Returns the credentials for {@code jurisdiction}, or fails as {@link #getClient} does. */
+    public CredentialFiles getCredentials(String jurisdiction) {
+        requireJurisdiction(jurisdiction);
+        return credentialSource.apply(jurisdiction);
+    }
+
     /** Returns {@link #getAdminClient} of the jurisdiction that has the node. */
     public AdminClient getAdminClientOfNode(String nodeName) {
         int nodeId = findNode(nodeName).id();

@@ -7,6 +7,10 @@ public final class ConfirmationOption {
     @Option(names = "--yes", description = "Confirm without a prompt.")
     private boolean isConfirmed;
 
+    public boolean isConfirmed() {
+        return isConfirmed;
+    }
+
     /** Fails with {@code invalid_argument} unless the option is set, or the user accepts {@code effect} on a terminal. */
     @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null unless the streams are a terminal.
     public void requireConfirmation(String effect) {

@@ -73,6 +73,13 @@ record AuthorityRotation(ClusterDirectory directory, String jurisdiction) {
                         .ca());
             }
         }
+        directory
+                .topology()
+                .findJurisdiction(jurisdiction)
+                .orElseThrow()
+                .listActiveBackups()
+                .forEach(backup ->
+                        files.add(directory.getAgentFiles(backup.name()).getCaFile()));
         files.removeIf(Files::notExists);
         for (Path file : files) {
             PemFiles.writeCertificates(file, authorities);

@@ -36,6 +36,10 @@ record CertificateRenewer(ClusterDirectory directory) {
                     .filter(node -> node.state() != Topology.NodeState.REMOVED)
                     .forEach(node -> files.add(directory.getNodeDirectory(node).resolve("node.pem")));
         }
+        directory.topology().jurisdictions().stream()
+                .flatMap(map -> map.listActiveBackups().stream())
+                .forEach(backup ->
+                        files.add(directory.getAgentFiles(backup.name()).getCertFile()));
         return files.stream().filter(Files::exists).toList();
     }
 

@@ -203,7 +203,7 @@ public final class ClusterProvisioner {
         CommandFiles.writeJson(config.topologyFile(), directory.topology());
     }
 
-    private static void writeSecret(Path file, String secret) throws IOException {
+    static void writeSecret(Path file, String secret) throws IOException {
         Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(file, secret, StandardOpenOption.SYNC);

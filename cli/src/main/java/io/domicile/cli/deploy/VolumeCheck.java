@@ -13,35 +13,41 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Keeps {@code server} from creating a data directory on a volume where erasure would leave the previous blocks. */
-final class VolumeCheck {
+public final class VolumeCheck {
     private VolumeCheck() {}
 
     /** Accepts any volume for an existing data directory and for a local cluster. Their receipts state the volume. */
     static void requireErasableVolume(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
-        Path clusterRoot = configFile.toAbsolutePath().resolve("../../..").normalize();
-        if (ClusterDirectory.isLocal(clusterRoot)
-                || DataDirectory.readDiskId(config.dataDirectory()).isPresent()) {
+        if (DataDirectory.readDiskId(config.dataDirectory()).isEmpty()) {
+            requireErasableVolume(configFile, config.dataDirectory(), config.topologyFile());
+        }
+    }
+
+    /** For the first start of a node or a backup agent. */
+    public static void requireErasableVolume(Path configFile, Path dataDirectory, Path topologyFile)
+            throws IOException {
+        if (ClusterDirectory.isLocal(
+                configFile.toAbsolutePath().resolve("../../..").normalize())) {
             return;
         }
-        Inspection inspection = VolumeInspector.inspectVolume(config.dataDirectory());
+        Inspection inspection = VolumeInspector.inspectVolume(dataDirectory);
         if (inspection.isVolatile()) {
-            throw CommandException.createInvalidArgument(
-                    "data_directory " + config.dataDirectory() + " is on file system " + inspection.fileSystem()
-                            + ", which loses all records at a reboot; use XFS or ext4");
+            throw CommandException.createInvalidArgument("data_directory " + dataDirectory + " is on file system "
+                    + inspection.fileSystem() + ", which loses all records at a reboot; use XFS or ext4");
         }
         String problem = switch (inspection.overwrite()) {
             case IN_PLACE -> null;
             case OUT_OF_PLACE -> "does not overwrite in place";
             // A cluster on loopback is a test, which often runs on the overlay of a container.
             case UNKNOWN ->
-                TopologyRules.isLoopbackOnly(CommandFiles.readJson(config.topologyFile(), Topology.class))
+                TopologyRules.isLoopbackOnly(CommandFiles.readJson(topologyFile, Topology.class))
                         ? null
                         : "is not known to overwrite in place";
         };
         if (problem != null) {
             throw CommandException.createInvalidArgument(
-                    "data_directory " + config.dataDirectory() + " is on file system " + inspection.fileSystem()
+                    "data_directory " + dataDirectory + " is on file system " + inspection.fileSystem()
                             + ", which " + problem + ", so erased contents could stay on the volume; use XFS, or ext4"
                             + " without data=journal");
         }

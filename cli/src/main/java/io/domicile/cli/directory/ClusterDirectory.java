@@ -6,6 +6,7 @@ import io.domicile.cli.console.DirectoryLock;
 import io.domicile.client.ClientBuilder;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.backup.AgentFiles;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.transport.Credentials;
 import io.netty.util.NetUtil;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  * authorities/cluster.secret    copied to every new node
  * credentials/REGION/           ca.pem, and ROLE.pem and ROLE.key for each role of users
  * nodes/NODE/                   node.json and every file that it names
+ * backups/AGENT/                the files of a backup agent
  * </pre>
  */
 public record ClusterDirectory(Path root, Topology topology) {
@@ -79,6 +81,10 @@ public record ClusterDirectory(Path root, Topology topology) {
 
     public Path getNodeDirectory(Topology.Node node) {
         return root.resolve(NODES).resolve(node.name());
+    }
+
+    public AgentFiles getAgentFiles(String agentName) {
+        return new AgentFiles(root.resolve("backups").resolve(agentName));
     }
 
     public Path getConfigFile(Topology.Node node) {

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 
 /**
  * A cluster of detached processes on loopback. All state is in its directory, so any number of instances and processes
- * may control the same cluster. A {@code target} is the name of a node, a region or a jurisdiction. Expected failures
+ * may control the same cluster. A {@code target} is the name of a node, a region or a jurisdiction, or for a kill or a restart that of a backup agent. Expected failures
  * are {@link CommandException}s.
  */
 public final class LocalCluster {
@@ -126,6 +126,7 @@ public final class LocalCluster {
         progress.accept("starting %d nodes in %s".formatted(nodes.size(), root));
         sendSignal(Signal.CONT, nodes);
         launchNodes(nodes);
+        getBackups().startAgents(_ -> true);
         waitUntilSettled();
     }
 
@@ -184,8 +185,23 @@ public final class LocalCluster {
         return node.name();
     }
 
-    /** Stops all nodes, paused ones included, and keeps their data. */
+    /** Starts the jurisdiction's backup agent, which it adds if there is none, and returns it once it listens. */
+    public LocalStatus.Backup addBackup(String jurisdiction, Duration retention) throws IOException {
+        String name = getBackups().addBackup(jurisdiction, retention);
+        getBackups().startAgents(name::equals);
+        return getBackups().listStatuses().stream()
+                .filter(agent -> agent.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private LocalBackups getBackups() {
+        return new LocalBackups(getDirectory(), settings);
+    }
+
+    /** Stops all nodes and backup agents, paused ones included, and keeps their data. */
     public void stop() {
+        getBackups().killAgents(_ -> true);
         stopNodes(listProcesses());
     }
 
@@ -202,12 +218,14 @@ public final class LocalCluster {
 
     /** Sends SIGKILL to all nodes, and returns once they have exited. */
     public void killAll() {
+        getBackups().killAgents(_ -> true);
         killNodes(listProcesses());
     }
 
     /** Sends SIGKILL, and returns once the processes have exited. */
     public void kill(String target) {
-        killNodes(selectNodes(target));
+        getBackups().killAgents(target::equals);
+        killNodes(getBackups().hasAgent(target) ? List.of() : selectNodes(target));
     }
 
     /** Sends SIGSTOP. Connections stay open and go silent. */
@@ -227,6 +245,11 @@ public final class LocalCluster {
      * node is killed, since it has no leadership left to hand over.
      */
     public void restart(String target) throws IOException {
+        if (getBackups().hasAgent(target)) {
+            getBackups().killAgents(target::equals);
+            getBackups().startAgents(target::equals);
+            return;
+        }
         List<NodeProcess> selected = selectNodes(target);
         CommandException.requireArgument(
                 !listMembers(selected).isEmpty(), "node " + target + " has been removed and cannot start again");
@@ -273,6 +296,7 @@ public final class LocalCluster {
                         .filter(node -> !node.isRemoved() || node.readState() != ProcessState.DOWN)
                         .map(NodeProcess::readStatus)
                         .toList(),
+                getBackups().listStatuses(),
                 credentials);
     }
 

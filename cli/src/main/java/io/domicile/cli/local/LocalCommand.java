@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.console.RetentionConverter;
 import io.domicile.cli.console.Table;
 import io.domicile.cli.deploy.DirectoryOption;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +122,22 @@ public final class LocalCommand {
         printTarget(options, openCluster(options).addNode(region));
     }
 
+    @Command(name = "add-backup", description = "Enable a jurisdiction's feed, and start a backup agent in it.")
+    void addBackup(
+            @Parameters(paramLabel = "JURISDICTION", description = "Such as eu.") String jurisdiction,
+            @Option(
+                            names = "--retention",
+                            paramLabel = "DURATION",
+                            defaultValue = "7d",
+                            converter = RetentionConverter.class,
+                            description = "How far back a new agent can restore. Default: 7d.")
+                    Duration retention,
+            @Mixin DirectoryOption options)
+            throws IOException {
+        LocalStatus.Backup agent = openCluster(options).addBackup(jurisdiction, retention);
+        console.printResult(agent, () -> formatBackups(List.of(agent)));
+    }
+
     @Command(name = "kill", description = "Crash nodes with SIGKILL.")
     void killTarget(@Mixin TargetOptions options) {
         openCluster(options).kill(options.target);
@@ -174,16 +192,33 @@ public final class LocalCommand {
 
     private void printStatus(LocalCluster cluster) {
         LocalStatus status = cluster.getStatus();
-        console.printResult(status, () -> formatNodes(status.nodes()));
+        console.printResult(
+                status,
+                () -> formatNodes(status.nodes())
+                        + (status.backups().isEmpty() ? "" : "\n\n" + formatBackups(status.backups())));
     }
 
     private void printTarget(DirectoryOption options, String target) {
         LocalCluster cluster = openCluster(options);
+        List<LocalStatus.Backup> agents = cluster.getStatus().backups().stream()
+                .filter(agent -> agent.name().equals(target))
+                .toList();
+        if (!agents.isEmpty()) {
+            console.printResult(Map.of("backups", agents), () -> formatBackups(agents));
+            return;
+        }
         List<String> names = cluster.listNodeNames(target);
         List<LocalStatus.Node> nodes = cluster.getStatus().nodes().stream()
                 .filter(node -> names.contains(node.name()))
                 .toList();
         console.printResult(new TargetResult(nodes), () -> formatNodes(nodes));
+    }
+
+    private static Table formatBackups(List<LocalStatus.Backup> agents) {
+        Table table = new Table("BACKUP", "REGION", "STATE", "PID", "DIRECTORY");
+        agents.forEach(agent -> table.addRow(
+                agent.name(), agent.region(), agent.state(), Objects.toString(agent.pid(), "-"), agent.directory()));
+        return table;
     }
 
     private static Table formatNodes(List<LocalStatus.Node> nodes) {

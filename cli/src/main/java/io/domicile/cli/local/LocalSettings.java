@@ -83,8 +83,8 @@ record LocalSettings(
         return (int) Math.max(MIN_STORE_MIB, memoryMib * STORE_PERCENT / 100 / options.getNodeCount());
     }
 
-    /** Returns the command line of a node that runs the same code as this process. */
-    List<String> createCommand(Path configFile) {
+    /** Returns the command line of a node or an agent that runs the same code as this process. */
+    List<String> createCommand(String... arguments) {
         int nodeCount = options.getNodeCount();
         List<String> userOptions = Arrays.stream(System.getenv()
                         .getOrDefault(JAVA_OPTIONS_VARIABLE, javaOptions)
@@ -106,7 +106,8 @@ record LocalSettings(
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
         command.addAll(userOptions);
-        command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, "server", "--config", configFile.toString()));
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
+        command.addAll(List.of(arguments));
         return command;
     }
 

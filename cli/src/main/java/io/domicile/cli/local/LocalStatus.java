@@ -19,6 +19,7 @@ public record LocalStatus(
         int shardCount,
         int partitionCount,
         List<Node> nodes,
+        List<Backup> backups,
         Map<String, Map<String, CredentialFiles>> credentials) {
     /**
      * One node.
@@ -42,4 +43,21 @@ public record LocalStatus(
             String httpUrl,
             Path directory,
             Path dataDirectory) {}
+
+    /**
+     * One backup agent.
+     *
+     * @param pid null if the agent is down
+     * @param directory holds everything that the agent writes
+     */
+    public record Backup(
+            String name,
+            String jurisdiction,
+            String region,
+            ProcessState state,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long pid,
+
+            Path directory) {}
 }

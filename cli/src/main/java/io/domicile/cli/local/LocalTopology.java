@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Builds the topology of a local cluster: up to three jurisdictions, on consecutive loopback ports. */
 final class LocalTopology {
@@ -76,12 +77,20 @@ final class LocalTopology {
         while (topology.findNode(region + "-" + index).isPresent()) {
             index++;
         }
-        int highestPort = topology.listNodes().stream()
-                .mapToInt(Topology.Node::port)
+        return new TopologyFile.NodeEntry(region + "-" + index, HOST, findUnusedPorts(topology), null, null)
+                .createAddress();
+    }
+
+    /** Returns the first of a node's number of free ports above those of all nodes and backup agents. */
+    static int findUnusedPorts(Topology topology) {
+        int highestPort = IntStream.concat(
+                        topology.listNodes().stream().mapToInt(Topology.Node::port),
+                        topology.jurisdictions().stream()
+                                .flatMap(map -> map.backups().stream())
+                                .mapToInt(Topology.Backup::port))
                 .max()
                 .orElseThrow();
-        int port = Ports.findNextFreeRange(highestPort + PORTS_PER_NODE, PORTS_PER_NODE);
-        return new TopologyFile.NodeEntry(region + "-" + index, HOST, port, null, null).createAddress();
+        return Ports.findNextFreeRange(highestPort + PORTS_PER_NODE, PORTS_PER_NODE);
     }
 
     private static List<Topology.Delay> listDelays(Set<String> regionNames) {

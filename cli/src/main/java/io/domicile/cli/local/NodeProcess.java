@@ -134,7 +134,8 @@ final class NodeProcess {
         if (Files.exists(getOutputFile())) {
             Files.move(getOutputFile(), directory.resolve("output.previous.log"), StandardCopyOption.REPLACE_EXISTING);
         }
-        Process process = new ProcessBuilder(settings.createCommand(cluster.getConfigFile(node)))
+        Process process = new ProcessBuilder(settings.createCommand(
+                        "server", "--config", cluster.getConfigFile(node).toString()))
                 .directory(directory.toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(getOutputFile().toFile()))
@@ -176,19 +177,20 @@ final class NodeProcess {
 
     /** Returns why the process exited, as far as its standard streams say. */
     String describeExit() {
+        return "node %s exited; see %s and %s%s"
+                .formatted(node.name(), directory.resolve(LOG_FILE), getOutputFile(), readTail(getOutputFile()));
+    }
+
+    /** Returns the last lines of a process's output, each indented after a line break. */
+    static String readTail(Path outputFile) {
         try {
-            List<String> lines = new String(Files.readAllBytes(getOutputFile()), StandardCharsets.UTF_8)
+            List<String> lines = new String(Files.readAllBytes(outputFile), StandardCharsets.UTF_8)
                     .lines()
                     .toList();
-            return "node %s exited; see %s and %s%s"
-                    .formatted(
-                            node.name(),
-                            directory.resolve(LOG_FILE),
-                            getOutputFile(),
-                            lines.stream()
-                                    .skip(Math.max(0, lines.size() - OUTPUT_TAIL_LINES))
-                                    .map(line -> "\n  " + line)
-                                    .collect(Collectors.joining()));
+            return lines.stream()
+                    .skip(Math.max(0, lines.size() - OUTPUT_TAIL_LINES))
+                    .map(line -> "\n  " + line)
+                    .collect(Collectors.joining());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -86,14 +86,17 @@ final class Ports {
      * @param hasBorder false in a cluster of one jurisdiction, whose nodes do not bind their border ports
      */
     static boolean isListening(Topology.Node node, boolean hasBorder) {
-        for (int port : hasBorder ? listPorts(node) : List.of(node.httpPort(), node.port())) {
-            try (Socket socket = new Socket()) {
-                socket.connect(new InetSocketAddress(LocalTopology.HOST, port), CONNECT_TIMEOUT_MILLIS);
-            } catch (IOException notListening) {
-                return false;
-            }
+        return (hasBorder ? listPorts(node) : List.of(node.httpPort(), node.port()))
+                .stream().allMatch(Ports::isListening);
+    }
+
+    static boolean isListening(int port) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(LocalTopology.HOST, port), CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException notListening) {
+            return false;
         }
-        return true;
     }
 
     private static List<Integer> listPorts(Topology.Node node) {

@@ -6,11 +6,13 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Table;
 import io.domicile.protocol.Role;
+import io.domicile.server.admin.BackupHealth;
 import io.domicile.server.admin.ClusterStatus;
 import io.domicile.server.admin.ClusterStatus.ListedMove;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -78,6 +80,21 @@ public final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    public static Table formatBackups(List<BackupHealth> agents) {
+        Table table = new Table("BACKUP", "REGION", "LAG", "EARLIEST TIME", "RESTORE POINT", "SIZE", "STATE");
+        for (BackupHealth agent : agents) {
+            table.addRow(
+                    agent.name(),
+                    agent.region(),
+                    agent.lagSeconds() == null ? "-" : agent.lagSeconds() + " s",
+                    Objects.toString(agent.earliestTime(), "-"),
+                    Objects.toString(agent.restorePoint(), "-"),
+                    (agent.storedBytes() >> 20) + " MiB",
+                    agent.state() + (agent.problem() == null ? "" : ": " + agent.problem()));
+        }
+        return table;
+    }
+
     private static String formatResult(ClusterStatus result) {
         Table table = new Table("JURISDICTION", "SERVING", "SURVIVES REGION LOSS", "NODES UP", "PROBLEMS");
         for (JurisdictionHealth health : result.jurisdictions()) {
@@ -92,6 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
         List<ListedMove> moves = result.moves();
         int hiddenCount = moves.size() - MAX_TEXT_MOVES;
         return table + "\n\n"
+                + (result.backups().isEmpty() ? "" : formatBackups(result.backups()) + "\n\n")
                 + result.disksToRetire().stream()
                         .map(disk ->
                                 "Moves and erasures wait for a former disk. Once it is destroyed, run 'disk retire %s %s'.\n"

@@ -23,12 +23,12 @@ final class ExportPages {
     private ExportPages() {}
 
     /**
-     * Adds the mutations of {@code firstPage} and of all further pages to {@code sorter}.
+     * Adds the mutations of {@code firstPage} and of all further pages to {@code sorter}, and returns their version.
      *
      * @param pageSource returns the page of a cursor
      * @throws CommandException {@code overloaded} if the customer changes faster than it is read
      */
-    static void readPages(ExportPage firstPage, Function<ByteString, ExportPage> pageSource, MutationSorter sorter)
+    static long readPages(ExportPage firstPage, Function<ByteString, ExportPage> pageSource, MutationSorter sorter)
             throws IOException {
         long remainingChangeBytes = CHANGE_ALLOWANCE_BYTES;
         int reopenCount = 0;
@@ -43,7 +43,7 @@ final class ExportPages {
                         mutation.getVersion() > firstPage.getVersion() ? -byteCount : MAX_CHANGE_FACTOR * byteCount;
             }
             if (page.getCursor().isEmpty()) {
-                return;
+                return page.getVersion();
             }
             if (remainingChangeBytes < 0) {
                 throw createFailure("its records change faster than they are read");

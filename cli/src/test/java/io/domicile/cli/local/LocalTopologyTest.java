@@ -47,7 +47,7 @@ class LocalTopologyTest {
         LocalSettings settings = new LocalSettings(1, LocalOptions.DEFAULT, "4-5", 2, 24 << 10, "");
 
         assertThat(settings.getStoreMemoryMib()).isEqualTo(409);
-        assertThat(settings.createCommand(Path.of("node.json")))
+        assertThat(settings.createCommand("server", "--config", "node.json"))
                 .containsSequence("taskset", "-c", "4-5")
                 .contains("-Xms32m", "-Xmx955m", "-XX:ActiveProcessorCount=2");
     }

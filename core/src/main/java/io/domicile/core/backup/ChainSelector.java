@@ -38,20 +38,23 @@ final class ChainSelector {
                 .filter(chain -> chain.getCompleteTime() <= chain.getEndTime())
                 .toList();
         for (BackupChain chain : complete.reversed()) {
-            if (chain.getCompleteTime() <= time && time <= chain.getResolvedTime()) {
+            if (chain.getCompleteTime() <= time && time <= getLastCut(chain)) {
                 return new Selection(BackupMatch.BACKUP_MATCH_EXACT, chain, time, 0);
             }
         }
         long nextTime = 0;
         for (BackupChain chain : complete.reversed()) {
             if (chain.getCompleteTime() <= time) {
-                return new Selection(
-                        BackupMatch.BACKUP_MATCH_EARLIER, chain, Math.min(time, chain.getEndTime()), nextTime);
+                return new Selection(BackupMatch.BACKUP_MATCH_EARLIER, chain, getLastCut(chain), nextTime);
             } else if (chain.getTime() <= time || chain.equals(complete.getFirst())) {
                 return new Selection(BackupMatch.BACKUP_MATCH_LATER, chain, chain.getCompleteTime(), 0);
             }
             nextTime = chain.getCompleteTime();
         }
         return null;
+    }
+
+    private static long getLastCut(BackupChain chain) {
+        return Math.max(chain.getCompleteTime(), chain.getResolvedTime());
     }
 }

@@ -10,6 +10,9 @@ public interface ClusterAccess {
     /** Returns the newest maps that the client knows. */
     Topology getTopology();
 
+    /** Asks a node for its maps. */
+    void refreshTopology(int nodeId);
+
     /** Sends a request to a replica of its digest's partition. */
     void sendToPartition(Request request, Consumer<Response> receiver);
 

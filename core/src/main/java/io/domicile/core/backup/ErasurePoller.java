@@ -88,10 +88,7 @@ final class ErasurePoller {
 
     void tick() {
         long nowMillis = clock.getNowMillis();
-        for (Topology.Region region : cluster.getTopology()
-                .findJurisdiction(settings.jurisdiction())
-                .orElseThrow()
-                .regions()) {
+        for (Topology.Region region : getMap().regions()) {
             for (Topology.Node node : region.nodes()) {
                 NodeState state = nodesById.computeIfAbsent(node.id(), _ -> new NodeState());
                 if (node.state() != Topology.NodeState.REMOVED && nowMillis >= state.dueMillis) {
@@ -105,6 +102,10 @@ final class ErasurePoller {
         }
     }
 
+    private Topology.Jurisdiction getMap() {
+        return cluster.getTopology().findJurisdiction(settings.jurisdiction()).orElseThrow();
+    }
+
     private void pollNode(int nodeId, NodeState state) {
         ExchangeErasures.Builder exchange =
                 ExchangeErasures.newBuilder().setDisk(settings.describeDisk()).setReport(reportSource.get());
@@ -116,6 +117,9 @@ final class ErasurePoller {
                 nodeId, Request.newBuilder().setExchangeErasures(exchange).build(), response -> {
                     BackupErasures erasures = response.getBackupErasures();
                     isRetired |= erasures.getIsRetired();
+                    if (erasures.getMapVersion() > getMap().version()) {
+                        cluster.refreshTopology(nodeId);
+                    }
                     erasures.getRequestsList().forEach(request -> startJob(nodeId, erasures.getIncarnation(), request));
                     boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty();
                     state.dueMillis = clock.getNowMillis() + (hasMore ? 0 : POLL_MILLIS);

@@ -31,14 +31,17 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
+    /** The value is an encoded {@code RestoreHistory}. */
+    public static final ByteString RESTORES = ByteString.copyFrom(new byte[] {PREFIX, 'u'});
+
     /** Where the commit time starts in the key of a journal record. */
     public static final int JOURNAL_TIME_OFFSET = 2;
 
     /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
     private static final byte JOURNAL_KIND = 'a';
 
-    /** In ascending order: the results of idempotency keys, and the creation. */
-    private static final String BACKED_UP_KINDS = "ik";
+    /** In ascending order: the results of idempotency keys, the creation, and the restores. */
+    private static final String BACKED_UP_KINDS = "iku";
 
     private SystemKeys() {}
 

@@ -34,7 +34,7 @@ public final class BackupInbox {
         final LinkedHashMap<MoveId, Long> requests = new LinkedHashMap<>();
 
         BackupReport report = BackupReport.getDefaultInstance();
-        long reportMillis;
+        long reportMillis = -Limits.BACKUP_SILENCE_MILLIS;
     }
 
     private final LocalShard localShard;
@@ -76,6 +76,7 @@ public final class BackupInbox {
                 .orElse(null);
         BackupErasures.Builder answer = BackupErasures.newBuilder()
                 .setIncarnation(incarnations.getCurrent())
+                .setMapVersion(localShard.getJurisdiction().version())
                 .setIsRetired(backup != null && backup.retired());
         Agent agent = backup != null && backup.parseDiskId() == diskId
                 ? agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent())

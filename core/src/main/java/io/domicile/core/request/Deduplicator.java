@@ -3,6 +3,8 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
@@ -56,6 +58,7 @@ final class Deduplicator {
     private final byte[] commandHash = new byte[SHA256_BYTES];
     private final Slice fingerprint = new Slice().wrap(commandHash, 0, FINGERPRINT_BYTES);
     private final ResultKeys keys = new ResultKeys();
+    private final Slice restoresKey = Slice.copyOf(SystemKeys.RESTORES);
     private final RecordView record = new RecordView();
     private final ProtoWriter resultWriter = new ProtoWriter();
 
@@ -95,9 +98,19 @@ final class Deduplicator {
             }
         }
         Slice idempotencyKey = request.getIdempotencyKey();
-        return !idempotencyKey.isEmpty() && readKeyedResult(customer::readLatestRecord, idempotencyKey)
-                ? replayResult(record.getValue(), request)
-                : null;
+        if (idempotencyKey.isEmpty() || !readKeyedResult(customer::readLatestRecord, idempotencyKey)) {
+            return null;
+        }
+        Response.Builder answer = replayResult(record.getValue(), request);
+        if (answer != null && answer.hasTransaction()) {
+            if (customer.readLatestRecord(restoresKey, record)
+                    && UndoneWrites.isUndone(
+                            record.getValue(), answer.getTransaction().getVersion())) {
+                return Failures.createUndone();
+            }
+            readKeyedResult(customer::readLatestRecord, idempotencyKey);
+        }
+        return answer;
     }
 
     /** Returns the total size of the stored results that were decoded. */
@@ -115,8 +128,8 @@ final class Deduplicator {
                     && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
                 reader.readRecord(keys.encodeRequestId(request.getRequestId()), record);
             }
-            if (!request.getIdempotencyKey().isEmpty()) {
-                readKeyedResult(reader, request.getIdempotencyKey());
+            if (!request.getIdempotencyKey().isEmpty() && readKeyedResult(reader, request.getIdempotencyKey())) {
+                reader.readRecord(restoresKey, record);
             }
         } finally {
             clear();

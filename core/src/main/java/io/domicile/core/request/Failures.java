@@ -28,6 +28,15 @@ final class Failures {
                 "the idempotency key was already used with a different request");
     }
 
+    /** A client of release 0.3.0 knows no other code for a key that it cannot use. */
+    static Response.Builder createUndone() {
+        Response.Builder undone = create(
+                FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
+                "a restore has undone the write of this idempotency key; send it with a new key if it should take effect");
+        undone.getFailureBuilder().setWriteUndone(true);
+        return undone;
+    }
+
     static Response.Builder createUnavailable(String detail) {
         return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
     }

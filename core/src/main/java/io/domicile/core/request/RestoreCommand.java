@@ -6,6 +6,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -14,6 +15,7 @@ import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
@@ -44,8 +46,9 @@ final class RestoreCommand {
 
     /** The caller discards {@code change} if the answer is a failure. */
     Response.Builder restorePart(OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
-        Response.Builder refusal =
-                part.getPreviousEpoch() == 0 ? clearRecords(customer, part, change) : checkPredecessor(customer, part);
+        Response.Builder refusal = part.getPreviousEpoch() != 0
+                ? checkPredecessor(customer, part)
+                : part.hasExpectedVersion() ? checkVersion(customer, part) : clearRecords(customer, part, change);
         if (refusal != null) {
             return refusal;
         }
@@ -62,7 +65,12 @@ final class RestoreCommand {
                 .forEach(put -> change.addMutations(StoredRecord.newBuilder()
                         .setKey(put.getKey())
                         .setValue(put.getValue())
+                        .setDeleted(put.getType() == OperationType.OPERATION_TYPE_DELETE)
                         .setVersion(version)));
+        if (part.hasRestoredVersion() && part.getPreviousEpoch() == 0) {
+            change.addMutations(
+                    UndoneWrites.addRestore(findRestores(customer, change), part.getRestoredVersion(), version));
+        }
         // The move may have copied the replaced records.
         Move undecided = Moves.findUndecided(customer.getPlacement());
         if (undecided != null) {
@@ -102,6 +110,27 @@ final class RestoreCommand {
                 .addMutations(
                         StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(part.getCustomerIdBytes()));
         return null;
+    }
+
+    private static Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
+        if (customer.hasLostRecords() || Quarantine.isQuarantined(customer.getPlacement())) {
+            return refuseCondition("the customer has been quarantined since the preview");
+        }
+        // Without a proposal, the next header can have skipped versions.
+        long version = (customer.hasProposals() ? customer.getNextHeader() : customer.getHeader()).getVersion();
+        return version == part.getExpectedVersion()
+                ? null
+                : refuseCondition(
+                        "the customer has been written since the preview; stop its writers, and repeat the command");
+    }
+
+    private static @Nullable StoredRecord findRestores(OwnedCustomer customer, Change.Builder change) {
+        return change.getClear()
+                ? change.getMutationsList().stream()
+                        .filter(kept -> kept.getKey().equals(SystemKeys.RESTORES))
+                        .findFirst()
+                        .orElse(null)
+                : customer.getLatestRecord(SystemKeys.RESTORES);
     }
 
     private static Response.@Nullable Builder checkPredecessor(OwnedCustomer customer, RestoreRecords part) {

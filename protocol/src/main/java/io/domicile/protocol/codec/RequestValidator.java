@@ -152,7 +152,10 @@ public final class RequestValidator {
         }
         long byteCount = 0;
         for (Operation put : restore.getOperationsList()) {
-            if (put.getType() != OperationType.OPERATION_TYPE_PUT
+            boolean isDelete = put.getType() == OperationType.OPERATION_TYPE_DELETE
+                    && put.getValue().isEmpty()
+                    && restore.hasRestoredVersion();
+            if ((put.getType() != OperationType.OPERATION_TYPE_PUT && !isDelete)
                     || put.getKey().isEmpty()
                     || put.hasIfVersion()
                     || put.getIfAbsent()

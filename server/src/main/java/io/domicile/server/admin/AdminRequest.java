@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
     @Type(AdminRequest.ReplaceRegion.class),
     @Type(AdminRequest.RevokeUser.class),
     @Type(AdminRequest.ConfigureFeed.class),
+    @Type(AdminRequest.AddBackup.class),
+    @Type(AdminRequest.RemoveBackup.class),
     @Type(AdminRequest.InspectNode.class),
     @Type(AdminRequest.SetCapacity.class),
     @Type(AdminRequest.ReadCapacities.class),
@@ -56,6 +58,12 @@ public sealed interface AdminRequest {
 
     /** Returns a {@link Topology}. A retention of 0 disables the feed, and null enables it with its previous or default one. */
     record ConfigureFeed(@Nullable Integer retentionSeconds) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. */
+    record AddBackup(Topology.Backup backup) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. The caller attests that the agent's repository is destroyed. */
+    record RemoveBackup(String name) implements AdminRequest {}
 
     /** Returns a {@link Topology} with the catalog's map. */
     record ReadMap() implements AdminRequest {}

@@ -3,12 +3,14 @@ package io.domicile.server.admin;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.core.catalog.BackupEdits;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.core.catalog.Obstacles;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
@@ -132,7 +134,12 @@ public final class AdminService {
             case AdminRequest.InspectNode inspect -> inspectNode(session, inspect.node());
             case AdminRequest.RevokeUser revoke ->
                 session.updateMap(topology -> MapEdits.revokeUser(topology, revoke.user()));
-            case AdminRequest.ConfigureFeed feed -> configureFeed(session, feed.retentionSeconds());
+            case AdminRequest.ConfigureFeed feed ->
+                updateMapEverywhere(
+                        session, topology -> MapEdits.configureFeed(topology, jurisdiction, feed.retentionSeconds()));
+            case AdminRequest.AddBackup add ->
+                updateMapEverywhere(session, topology -> BackupEdits.addBackup(topology, add.backup()));
+            case AdminRequest.RemoveBackup remove -> removeBackup(session, remove.name());
             case AdminRequest.SetCapacity change -> setCapacity(session, change);
             case AdminRequest.ReadCapacities _ ->
                 new AdminRequest.Capacities(session.retryRequest(session.getCatalog()::readCapacities));
@@ -143,10 +150,26 @@ public final class AdminService {
         };
     }
 
+    /** An agent that has just been stopped counts as running for a few seconds. */
+    private Topology removeBackup(CatalogSession session, String name) {
+        Topology known = session.readTopology();
+        long deadlineMillis = CatalogSession.getNowMillis() + Limits.BACKUP_SILENCE_MILLIS;
+        while (BackupHealth.listAgents(
+                        known, jurisdiction, surveyor.surveyShards().join().reports())
+                .stream()
+                .anyMatch(agent -> agent.name().equals(name) && !agent.isDown())) {
+            if (CatalogSession.getNowMillis() > deadlineMillis + Limits.MAX_SERVER_WAIT_MILLIS) {
+                throw new IllegalArgumentException(
+                        "backup agent " + name + " is running; stop it, and destroy its directory first");
+            }
+            CatalogSession.pausePolling();
+        }
+        return session.updateMap(topology -> BackupEdits.retireBackup(topology, jurisdiction, name));
+    }
+
     /** Waits until the reachable shards have the map, so that the caller's next write is recorded. */
-    private Topology configureFeed(CatalogSession session, @Nullable Integer retentionSeconds) {
-        Topology updated =
-                session.updateMap(topology -> MapEdits.configureFeed(topology, jurisdiction, retentionSeconds));
+    private Topology updateMapEverywhere(CatalogSession session, Function<Topology, Topology.Jurisdiction> edit) {
+        Topology updated = session.updateMap(edit);
         long version = updated.findJurisdiction(jurisdiction).orElseThrow().version();
         long deadlineMillis = CatalogSession.getNowMillis() + MAP_ADOPTION_TIMEOUT_MILLIS;
         while (CatalogSession.getNowMillis() < deadlineMillis
@@ -210,6 +233,9 @@ public final class AdminService {
             case AdminRequest.ConfigureFeed feed ->
                 Order.describeNodeChange(
                         Objects.equals(feed.retentionSeconds(), 0) ? "disable_feed" : "enable_feed", jurisdiction);
+            case AdminRequest.AddBackup add ->
+                Order.describeNodeChange("add_backup", add.backup().name());
+            case AdminRequest.RemoveBackup remove -> Order.describeNodeChange("remove_backup", remove.name());
             case AdminRequest.RetireDisk retire -> Order.describeRetirement(retire.node(), retire.diskId());
             default -> null;
         };

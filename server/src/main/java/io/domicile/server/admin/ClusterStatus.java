@@ -1,6 +1,9 @@
 package io.domicile.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.domicile.client.Move;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
@@ -13,7 +16,10 @@ public record ClusterStatus(
         String clusterId,
         List<JurisdictionHealth> jurisdictions,
         List<ListedMove> moves,
-        List<DiskState> disksToRetire) {
+        List<DiskState> disksToRetire,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<BackupHealth> backups) {
     /** An unfinished move and its source. */
     public record ListedMove(
             String sourceJurisdiction, @JsonUnwrapped MoveJson move) {}
@@ -28,7 +34,8 @@ public record ClusterStatus(
                         .sorted(Comparator.comparingLong(Move::startedAtMillis))
                         .map(move -> new ListedMove(jurisdiction, MoveJson.of(move)))
                         .toList(),
-                DiskState.listDisksToRetire(topology, reports));
+                DiskState.listDisksToRetire(topology, reports),
+                BackupHealth.listAgents(topology, jurisdiction, reports));
     }
 
     public static ClusterStatus mergeStatuses(List<ClusterStatus> statuses) {
@@ -36,6 +43,7 @@ public record ClusterStatus(
                 statuses.getFirst().clusterId,
                 statuses.stream().flatMap(each -> each.jurisdictions.stream()).toList(),
                 statuses.stream().flatMap(each -> each.moves.stream()).toList(),
-                statuses.stream().flatMap(each -> each.disksToRetire.stream()).toList());
+                statuses.stream().flatMap(each -> each.disksToRetire.stream()).toList(),
+                statuses.stream().flatMap(each -> each.backups.stream()).toList());
     }
 }

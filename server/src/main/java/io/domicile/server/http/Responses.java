@@ -115,7 +115,7 @@ final class Responses {
             case CUSTOMER_EXISTS, MOVE_IN_PROGRESS -> HttpResponseStatus.CONFLICT;
             case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
             case RECORDS_DAMAGED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
-            case IDEMPOTENCY_MISMATCH -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
+            case IDEMPOTENCY_MISMATCH, WRITE_UNDONE -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
             case WRONG_JURISDICTION -> HttpResponseStatus.MISDIRECTED_REQUEST;
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case MOVING, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;

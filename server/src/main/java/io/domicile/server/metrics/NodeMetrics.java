@@ -1,6 +1,8 @@
 package io.domicile.server.metrics;
 
+import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.NodeCosts;
 import io.domicile.protocol.wire.ShardStatus;
@@ -221,6 +223,10 @@ public final class NodeMetrics {
         Gauge slow = createGauge("domicile_shard_slow", "1 while the shard avoids leading groups because it is slow")
                 .labelNames("shard")
                 .register(current);
+        Gauge backupLag = createGauge(
+                        "domicile_backup_lag_seconds", "Age of the oldest restore point of the backup agents")
+                .labelNames("shard")
+                .register(current);
         Counter events = Counter.builder()
                 .name("domicile_shard_events_total")
                 .help("Events since the process started")
@@ -251,6 +257,12 @@ public final class NodeMetrics {
                 storage.labelValues(shard, "unsaved").set((double) status.getUnsavedBytes());
                 indexMemory.labelValues(shard, "used").set((double) status.getIndexBytes());
                 indexMemory.labelValues(shard, "limit").set((double) status.getIndexLimitBytes());
+                backupLag
+                        .labelValues(shard)
+                        .set(status.getBackupsList().stream()
+                                .mapToDouble(NodeMetrics::measureLag)
+                                .max()
+                                .orElse(0));
                 slow.labelValues(shard).set(status.getSlow() ? 1 : 0);
                 debt.labelValues(shard, "checkpoint").set(status.getCheckpointDebt());
                 debt.labelValues(shard, "cleaning").set(status.getCleaningDebt());
@@ -260,6 +272,12 @@ public final class NodeMetrics {
             });
         }
         return current.scrape();
+    }
+
+    private static double measureLag(BackupReport report) {
+        return report.getRestorePoint() == 0
+                ? Double.POSITIVE_INFINITY
+                : HybridTimes.measureAgeSeconds(report.getRestorePoint(), Instant.now());
     }
 
     private static void measureMemory(GaugeWithCallback.Callback callback) {

@@ -6,6 +6,7 @@ import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupDisk;
 import io.domicile.protocol.wire.CollectedRenewals;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
@@ -154,6 +155,14 @@ final class ClientSessions {
         shard.requestFlush();
     }
 
+    private static boolean namesOtherAgent(Request request, Identity user) {
+        BackupDisk disk = request.hasExchangeErasures()
+                ? request.getExchangeErasures().getDisk()
+                : request.getReadChanges().getBackup();
+        return (request.hasExchangeErasures() || request.getReadChanges().hasBackup())
+                && !disk.getName().equals(user.name());
+    }
+
     void submitRequest(RequestView request, Identity user, Responder responder) {
         if (!auditor.hasRevocations().getAsBoolean()
                 && user.role() != Role.NODE
@@ -165,6 +174,18 @@ final class ClientSessions {
                             .setCallId(request.getCallId())
                             .setFailure(Requests.createFailure(
                                     FailureCode.FAILURE_CODE_UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL))
+                            .build());
+            return;
+        }
+        if (user.role() == Role.BACKUP && namesOtherAgent(request.toMessage(), user)) {
+            sendResponse(
+                    responder,
+                    Response.newBuilder()
+                            .setCallId(request.getCallId())
+                            .setFailure(Requests.createFailure(
+                                    FailureCode.FAILURE_CODE_PERMISSION_DENIED,
+                                    "the certificate of " + user.name()
+                                            + " is not that of the backup agent in the request"))
                             .build());
             return;
         }

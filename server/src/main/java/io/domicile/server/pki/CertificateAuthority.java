@@ -107,6 +107,11 @@ public final class CertificateAuthority {
         return issueCredential(region, Role.NODE, nodeName, hosts, validity);
     }
 
+    /** Issues a backup agent's certificate, which also serves its HTTP port and signs erasure statements. */
+    public Credential issueBackupCredential(String region, String agentName, String host, Duration validity) {
+        return issueCredential(region, Role.BACKUP, agentName, List.of(host), validity);
+    }
+
     /** Issues a client certificate with any role but {@code NODE}. */
     public Credential issueUserCredential(String region, Role role, String userName, Duration validity) {
         if (role == Role.NODE) {
@@ -164,7 +169,7 @@ public final class CertificateAuthority {
                 .addRDN(BCStyle.OU, role.getRoleName())
                 .addRDN(BCStyle.CN, name)
                 .build();
-        KeyPurposeId[] purposes = role == Role.NODE
+        KeyPurposeId[] purposes = !hosts.isEmpty()
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
         try {

@@ -47,6 +47,7 @@ public record ReceiptJson(
      * @param retired an operator attested that the disk was destroyed
      * @param erasedAt the time of the holder's statement, in RFC 3339 format; null if the disk is retired
      * @param overwritten whether {@code fileSystem} overwrites in place; null if retired, and in a version 1 statement
+     * @param backup true if {@code node} is a backup agent, and otherwise null
      */
     public record HolderJson(
             String node,
@@ -54,7 +55,8 @@ public record ReceiptJson(
             boolean retired,
             @Nullable String erasedAt,
             @Nullable Boolean overwritten,
-            @Nullable String fileSystem) {
+            @Nullable String fileSystem,
+            @Nullable Boolean backup) {
         public HolderJson {
             erasedAt = Receipts.normalizeTime(erasedAt);
         }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.domicile.client.SignedReceipt;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.ErasureStatement;
@@ -119,7 +120,7 @@ public final class Receipts {
         require(
                 !sourceAuthorities.isEmpty(),
                 "the authority is not that of the receipt's cluster and source jurisdiction");
-        X509Certificate signer = verifySignature("the receipt", signed, sourceAuthorities);
+        X509Certificate signer = verifySignature("the receipt", signed, Role.NODE, sourceAuthorities);
         requireKnownVersion("the receipt", receipt.getFormatVersion());
         if (receipt.getFormatVersion() > 1) {
             requireValidAt("the receipt", signer, receipt.getFinishedAtMillis());
@@ -142,7 +143,11 @@ public final class Receipts {
                     holder.getRetired() != (holder.hasStatement() || holder.hasRelease())
                             && !(holder.hasStatement() && holder.hasRelease()),
                     name + " must either have a statement or be retired");
-            if (holder.getRetired()) {
+            if (holder.getBackup()) {
+                if (!holder.getRetired()) {
+                    verifyStatement(receipt, holder, authorities);
+                }
+            } else if (holder.getRetired()) {
                 retiredNodes.add(holder.getNode());
             } else if (holder.hasRelease()) {
                 // The partition had left this disk, so the disk accounts for no region.
@@ -167,8 +172,11 @@ public final class Receipts {
     private static X509Certificate verifyStatement(
             Receipt receipt, ReceiptHolder holder, List<X509Certificate> authorities) {
         String name = "the statement of holder " + holder.getNode();
-        X509Certificate signer =
-                verifySignature(name, holder.hasRelease() ? holder.getRelease() : holder.getStatement(), authorities);
+        X509Certificate signer = verifySignature(
+                name,
+                holder.hasRelease() ? holder.getRelease() : holder.getStatement(),
+                holder.getBackup() ? Role.BACKUP : Role.NODE,
+                authorities);
         ErasureStatement statement = parseStatement(holder);
         requireKnownVersion(name, statement.getFormatVersion());
         require(statement.getClusterId().equals(receipt.getClusterId()), name + " is for another cluster");
@@ -195,7 +203,8 @@ public final class Receipts {
                 name + " has format_version " + version + "; the supported versions are 1 to " + FORMAT_VERSION);
     }
 
-    private static X509Certificate verifySignature(String name, Signed signed, List<X509Certificate> authorities) {
+    private static X509Certificate verifySignature(
+            String name, Signed signed, Role role, List<X509Certificate> authorities) {
         X509Certificate signer = parseCertificate(signed);
         require(
                 authorities.stream().anyMatch(authority -> TlsContexts.isSignedBy(signer, authority)),
@@ -204,7 +213,9 @@ public final class Receipts {
                                 .map(X509Certificate::getSubjectX500Principal)
                                 .distinct()
                                 .toList());
-        require(getSubjectAttribute(signer, BCStyle.OU).equals("node"), name + " is not signed by a node");
+        require(
+                getSubjectAttribute(signer, BCStyle.OU).equals(role.getRoleName()),
+                name + " is not signed by a " + role.getRoleName());
         require(Credential.hasValidSignature(signed, signer), name + " does not match its signature");
         return signer;
     }
@@ -217,7 +228,8 @@ public final class Receipts {
                 holder.getRetired(),
                 formatTime(statement.getErasedAtMillis()),
                 statement.hasVolume() ? Boolean.valueOf(statement.getVolume().getOverwritesInPlace()) : null,
-                convertEmptyToNull(statement.getVolume().getFileSystem()));
+                convertEmptyToNull(statement.getVolume().getFileSystem()),
+                holder.getBackup() ? Boolean.TRUE : null);
     }
 
     /** A release becomes a statement without a move id. The statement of a retired disk has no field. */

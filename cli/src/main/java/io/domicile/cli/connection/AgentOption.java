@@ -1,0 +1,10 @@
+package io.domicile.cli.connection;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --agent} option. A picocli mixin. */
+public final class AgentOption {
+    @Option(names = "--agent", paramLabel = "NAME", description = "The backup agent. Default: the first that answers.")
+    public @Nullable String name;
+}

@@ -1,0 +1,144 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.cli.connection.AcknowledgedTime;
+import io.domicile.cli.connection.BackupClient;
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.OperatorCalls;
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.StoredRecord;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads customers from the backup agent of the jurisdiction in which each resides. Thread-safe. */
+final class BackupReader implements AutoCloseable {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+
+    /**
+     * One state of a customer.
+     *
+     * @param summary the first part, without which {@code records} says nothing
+     * @param records in key order
+     */
+    record State(BackupCustomer summary, Iterator<StoredRecord> records) {}
+
+    private record Agent(BackupClient client, long time) {}
+
+    private final Router router;
+    private final Console console;
+    private final @Nullable String agentName;
+    private final @Nullable Long time;
+    private final boolean countsLaterWrites;
+    private final Map<String, Agent> agentsByJurisdiction = new ConcurrentHashMap<>();
+
+    /** Without a {@code time}, it reads each agent's restore point. */
+    BackupReader(
+            Router router,
+            Console console,
+            @Nullable String agentName,
+            @Nullable Long time,
+            boolean countsLaterWrites) {
+        this.router = router;
+        this.console = console;
+        this.agentName = agentName;
+        this.time = time;
+        this.countsLaterWrites = countsLaterWrites;
+    }
+
+    /** Fails unless the backup has the state of the time, or no later one. A customer who has left fails with a hint. */
+    State readCustomer(DomicileClient client, String customerId) {
+        Digest digest = client.computeDigest(customerId);
+        Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
+        Iterator<BackupCustomer> parts = agent.client.readCustomers(BackupQuery.newBuilder()
+                .setTime(agent.time)
+                .setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .setLastDigestHigh(digest.high())
+                .setLastDigestLow(digest.low())
+                .setCountsLaterWrites(countsLaterWrites)
+                .build());
+        BackupCustomer first = parts.hasNext() ? parts.next() : BackupCustomer.getDefaultInstance();
+        requireState(agent, first);
+        return new State(first, new Iterator<>() {
+            private Iterator<StoredRecord> records = first.getRecordsList().iterator();
+            private boolean isLastPart = first.getLast();
+
+            @Override
+            public boolean hasNext() {
+                while (!records.hasNext() && !isLastPart) {
+                    BackupCustomer part = parts.next();
+                    records = part.getRecordsList().iterator();
+                    isLastPart = part.getLast();
+                }
+                return records.hasNext();
+            }
+
+            @Override
+            public StoredRecord next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                return records.next();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        agentsByJurisdiction.values().forEach(agent -> agent.client.close());
+    }
+
+    private Agent connectAgent(DomicileClient client) {
+        BackupClient backup = BackupClient.connectAgent(router, client.getJurisdiction(), agentName);
+        boolean isPast = time != null && time <= HybridTimes.fromInstant(Instant.now());
+        long neededTime = countsLaterWrites ? AcknowledgedTime.fetchTime(client) : 0;
+        BackupReport report = backup.waitForTime(
+                Math.max(neededTime, time != null && isPast ? time : 0), CATCH_UP_TIMEOUT, console::printProgress);
+        if (report.getRestorePoint() < neededTime) {
+            console.printProgress("warning: " + backup.describeDelay(report) + ", so later writes are not counted");
+        }
+        return new Agent(backup, time != null ? time : report.getRestorePoint());
+    }
+
+    private static void requireState(Agent agent, BackupCustomer customer) {
+        String subject = "backup agent " + agent.client.getName();
+        String stateTime = HybridTimes.formatTime(customer.getTime());
+        if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
+            Placement placement = customer.getHeader().getPlacement();
+            if (!placement.getHintJurisdiction().isEmpty() && !Customers.isResident(placement)) {
+                throw OperatorCalls.createError(Requests.createFailure(
+                                FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
+                                "the customer has left, so " + subject + " has erased it")
+                        .toBuilder()
+                        .setHintJurisdiction(placement.getHintJurisdiction())
+                        .build());
+            }
+            throw new DomicileException(ErrorCode.CUSTOMER_NOT_FOUND, subject + " has no records of the customer");
+        } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER) {
+            throw CommandException.createInvalidArgument(
+                    subject + " lacks the customer at that time; the next time that it has is " + stateTime);
+        } else if (customer.getNextTime() != 0) {
+            throw CommandException.createInvalidArgument(
+                    "%s lacks the customer's history between %s and %s; use one of these times"
+                            .formatted(subject, stateTime, HybridTimes.formatTime(customer.getNextTime())));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.domicile.cli.transfer;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.domicile.cli.connection.ConnectionOptions;
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.ConfirmationOption;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.HybridTimeConverter;
+import io.domicile.cli.console.Problems;
+import io.domicile.cli.console.Table;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.RequestOptions;
+import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Role;
+import io.domicile.server.json.ProblemJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the work of {@code backup restore}. */
+public final class BackupRestorer {
+    private static final int CONCURRENT_CUSTOMER_COUNT = 16;
+
+    /** With {@code --yes} nobody has seen a preview, so a concurrent write only makes the command compare again. */
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    @Mixin
+    private BackupSelection selection;
+
+    @Option(
+            names = "--at",
+            required = true,
+            paramLabel = "TIME",
+            converter = HybridTimeConverter.class,
+            description = "In RFC 3339 format, such as a restore point of 'backup create'.")
+    private long time;
+
+    @Option(names = "--dry-run", description = "Only print the preview.")
+    private boolean isDryRun;
+
+    @Option(
+            names = "--if-version",
+            paramLabel = "VERSION",
+            description = "For one customer: fail unless it still has the version that a preview has shown.")
+    private @Nullable Long requiredVersion;
+
+    @Mixin
+    private ConfirmationOption confirmation;
+
+    /** @param state {@code previewed}, {@code restored}, {@code unchanged} or {@code failed} */
+    private record Outcome(
+            String customer,
+            String state,
+            @JsonUnwrapped RestorePlan.@Nullable Effect effect,
+            @Nullable ProblemJson error) {}
+
+    private interface Step {
+        RestorePlan.Effect runStep(RestorePlan plan, BackupReader.State backup, @Nullable Long version)
+                throws IOException;
+    }
+
+    public void restoreCustomers(Console console, ConnectionOptions connection) throws IOException {
+        Set<String> customerIds = selection.readIds(console);
+        CommandException.requireArgument(
+                requiredVersion == null || customerIds.size() == 1, "--if-version needs one customer");
+        try (Router router = connection.connectForContents(Role.ADMIN, TransferProgress::configureClient);
+                BackupReader reader = new BackupReader(router, console, selection.getAgentName(), time, true)) {
+            List<Outcome> previews = runConcurrently(
+                    customerIds,
+                    id -> runStep(router, reader, id, "previewed", (plan, backup, version) -> {
+                        requireVersion(requiredVersion == null || requiredVersion.equals(version));
+                        return plan.previewRestore(backup);
+                    }));
+            if (isDryRun || previews.stream().anyMatch(outcome -> outcome.error() != null)) {
+                printOutcomes(console, previews, "; nothing was changed");
+                return;
+            }
+            if (!confirmation.isConfirmed()) {
+                console.printProgress(formatOutcomes(previews).toString());
+            }
+            confirmation.requireConfirmation(describeEffects(previews));
+            printOutcomes(console, runConcurrently(previews, preview -> applyRestore(router, reader, preview)), "");
+        }
+    }
+
+    private Outcome applyRestore(Router router, BackupReader reader, Outcome preview) {
+        Long previewedVersion = Objects.requireNonNull(preview.effect()).version();
+        boolean needsSameVersion = !confirmation.isConfirmed() || requiredVersion != null;
+        for (int attemptCount = 1; ; attemptCount++) {
+            Outcome outcome = runStep(router, reader, preview.customer(), "restored", (plan, backup, version) -> {
+                requireVersion(!needsSameVersion || Objects.equals(version, previewedVersion));
+                return plan.applyRestore(backup, /* acceptsLostKeys= */ previewedVersion == null);
+            });
+            ProblemJson error = outcome.error();
+            if (error == null
+                    || !error.code().equals(ErrorCode.CONDITION_FAILED.getCodeName())
+                    || needsSameVersion
+                    || attemptCount == MAX_ATTEMPT_COUNT) {
+                return outcome;
+            }
+        }
+    }
+
+    private static Outcome runStep(Router router, BackupReader reader, String customerId, String state, Step step) {
+        try {
+            RestorePlan.Effect effect =
+                    router.routeClient(customerId, client -> runAtHome(client, reader, customerId, step));
+            return new Outcome(customerId, effect.changesNothing() ? "unchanged" : state, effect, null);
+        } catch (CommandException | DomicileException | UncheckedIOException e) {
+            return new Outcome(customerId, "failed", null, Problems.create(e));
+        }
+    }
+
+    /** The present records are read last, so that a concurrent write seldom falls between them and the restore. */
+    private static RestorePlan.Effect runAtHome(
+            DomicileClient client, BackupReader reader, String customerId, Step step) {
+        try (RestorePlan plan = new RestorePlan(client, customerId)) {
+            requireNotAbroad(client, customerId);
+            BackupReader.State backup = reader.readCustomer(client, customerId);
+            Long version = plan.readPresentRecords();
+            try {
+                return step.runStep(plan, backup, version);
+            } catch (CommandException | DomicileException e) {
+                if (!plan.hasStarted()) {
+                    throw e;
+                }
+                throw new CommandException(
+                        CommandException.OUTCOME_UNKNOWN,
+                        Problems.create(e).detail() + "; the customer may be refused until the command is repeated",
+                        e);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void requireNotAbroad(DomicileClient client, String customerId) {
+        try {
+            client.asBlocking()
+                    .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true), RequestOptions.DEFAULT);
+        } catch (DomicileException e) {
+            if (e.getCode() == ErrorCode.WRONG_JURISDICTION) {
+                throw e;
+            }
+        }
+    }
+
+    private static void requireVersion(boolean hasVersion) {
+        if (!hasVersion) {
+            throw new DomicileException(ErrorCode.CONDITION_FAILED, "the customer has changed since the preview");
+        }
+    }
+
+    private static <T> List<Outcome> runConcurrently(Collection<T> inputs, Function<T, Outcome> action) {
+        return inputs.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_CUSTOMER_COUNT, action))
+                .toList();
+    }
+
+    private static String describeEffects(List<Outcome> previews) {
+        List<RestorePlan.Effect> effects = previews.stream()
+                .map(preview -> Objects.requireNonNull(preview.effect()))
+                .filter(effect -> !effect.changesNothing())
+                .toList();
+        long unreadableCount =
+                effects.stream().filter(effect -> effect.version() == null).count();
+        return "the restore undoes %d writes of %d customers"
+                        .formatted(
+                                effects.stream()
+                                        .mapToLong(RestorePlan.Effect::undoneWriteCount)
+                                        .sum(),
+                                effects.size())
+                + (unreadableCount == 0
+                        ? ""
+                        : ", of whom " + unreadableCount + " cannot be read and may lose idempotency keys");
+    }
+
+    private static void printOutcomes(Console console, List<Outcome> outcomes, String failureSuffix) {
+        console.printResult(Map.of("customers", outcomes), () -> formatOutcomes(outcomes));
+        List<Outcome> failed =
+                outcomes.stream().filter(outcome -> outcome.error() != null).toList();
+        if (!failed.isEmpty()) {
+            ProblemJson error = Objects.requireNonNull(failed.getFirst().error());
+            throw new CommandException(
+                    error.code(),
+                    "%d of %d customers failed, first %s: %s%s"
+                            .formatted(
+                                    failed.size(),
+                                    outcomes.size(),
+                                    Console.escapeControlCharacters(
+                                            failed.getFirst().customer()),
+                                    error.detail(),
+                                    failureSuffix));
+        }
+    }
+
+    private static Table formatOutcomes(List<Outcome> outcomes) {
+        Table table = new Table("CUSTOMER", "VERSION", "UNDONE WRITES", "PUTS", "DELETES", "STATE");
+        for (Outcome outcome : outcomes) {
+            RestorePlan.Effect effect = outcome.effect();
+            if (effect == null) {
+                table.addRow(
+                        outcome.customer(),
+                        "-",
+                        "-",
+                        "-",
+                        "-",
+                        Objects.requireNonNull(outcome.error()).detail());
+            } else {
+                table.addRow(
+                        outcome.customer(),
+                        Objects.toString(effect.version(), "unreadable"),
+                        effect.undoneWriteCount(),
+                        effect.putCount(),
+                        effect.deleteCount(),
+                        outcome.state());
+            }
+        }
+        return table;
+    }
+}

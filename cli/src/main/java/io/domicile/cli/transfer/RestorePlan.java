@@ -1,0 +1,173 @@
+package io.domicile.cli.transfer;
+
+import com.google.protobuf.ByteString;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.OperatorCalls;
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.StoredRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The mutations that turn a customer's present records into those of a backup. Its memory does not depend on the customer's size. */
+final class RestorePlan implements Closeable {
+    private static final long MAX_SORT_BUFFER_BYTES = 8 << 20;
+
+    /**
+     * What a restore does or did.
+     *
+     * @param version the customer's version before the restore; null if its records cannot be read, so all are replaced
+     * @param restoredTime that of the backup's state
+     */
+    record Effect(@Nullable Long version, String restoredTime, long undoneWriteCount, long putCount, long deleteCount) {
+        boolean changesNothing() {
+            return version != null && putCount == 0 && deleteCount == 0;
+        }
+    }
+
+    private final DomicileClient client;
+    private final String customerId;
+    private final MutationSorter present =
+            new MutationSorter(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), MAX_SORT_BUFFER_BYTES);
+    private final RestoreRecords.Builder part = RestoreRecords.newBuilder();
+    private @Nullable Long version;
+    private @Nullable StoredRecord nextRestored;
+    private long partBytes;
+    private long putCount;
+    private long deleteCount;
+
+    RestorePlan(DomicileClient client, String customerId) {
+        this.client = client;
+        this.customerId = customerId;
+    }
+
+    /** Returns the customer's version, or null if it is quarantined, damaged or lost. */
+    @Nullable
+    Long readPresentRecords() throws IOException {
+        try {
+            version = ExportPages.readPages(readExportPage(ByteString.EMPTY), this::readExportPage, present);
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.RECORDS_DAMAGED && e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
+                throw e;
+            }
+            present.discardMutations();
+        }
+        return version;
+    }
+
+    Effect previewRestore(BackupReader.State backup) throws IOException {
+        return visitDifferences(backup, _ -> {});
+    }
+
+    /** Up to one part's size, the restore is one change. Beyond that, the customer is refused from the first part to the last. */
+    Effect applyRestore(BackupReader.State backup, boolean acceptsLostKeys) throws IOException {
+        part.setCustomerId(customerId)
+                .setRestoredVersion(backup.summary().getVersion())
+                .setAcceptsLostKeys(acceptsLostKeys);
+        if (version != null) {
+            part.setExpectedVersion(version);
+        }
+        Effect effect = visitDifferences(backup, this::addOperation);
+        if (!effect.changesNothing()) {
+            sendPart(/* hasMore= */ false);
+        }
+        return effect;
+    }
+
+    /** Returns whether a part has taken effect. */
+    boolean hasStarted() {
+        return part.getPreviousEpoch() != 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        present.close();
+    }
+
+    private Effect visitDifferences(BackupReader.State backup, Consumer<Operation> visitor) throws IOException {
+        Iterator<StoredRecord> restored = backup.records();
+        nextRestored = restored.hasNext() ? restored.next() : null;
+        present.visitRecords(record -> {
+            while (nextRestored != null && isBefore(nextRestored.getKey(), record.getKey())) {
+                visitor.accept(createPut(takeRestored(restored)));
+            }
+            if (nextRestored == null || !nextRestored.getKey().equals(record.getKey())) {
+                deleteCount++;
+                visitor.accept(Operation.newBuilder()
+                        .setType(OperationType.OPERATION_TYPE_DELETE)
+                        .setKey(record.getKey())
+                        .build());
+            } else {
+                StoredRecord earlier = takeRestored(restored);
+                if (!earlier.getValue().equals(record.getValue())) {
+                    visitor.accept(createPut(earlier));
+                }
+            }
+        });
+        while (nextRestored != null) {
+            visitor.accept(createPut(takeRestored(restored)));
+        }
+        BackupCustomer summary = backup.summary();
+        boolean isUnchanged = version != null && putCount + deleteCount == 0;
+        return new Effect(
+                version,
+                HybridTimes.formatTime(summary.getTime()),
+                isUnchanged ? 0 : summary.getLaterWriteCount(),
+                putCount,
+                deleteCount);
+    }
+
+    private StoredRecord takeRestored(Iterator<StoredRecord> restored) {
+        StoredRecord record = Objects.requireNonNull(nextRestored);
+        nextRestored = restored.hasNext() ? restored.next() : null;
+        return record;
+    }
+
+    private Operation createPut(StoredRecord record) {
+        putCount++;
+        return Operation.newBuilder()
+                .setType(OperationType.OPERATION_TYPE_PUT)
+                .setKey(record.getKey())
+                .setValue(record.getValue())
+                .build();
+    }
+
+    private void addOperation(Operation operation) {
+        if (part.getOperationsCount() == Limits.MAX_RESTORED_RECORDS
+                || partBytes + operation.getSerializedSize() > Limits.MAX_TRANSACTION_BYTES) {
+            sendPart(/* hasMore= */ true);
+        }
+        part.addOperations(operation);
+        partBytes += operation.getSerializedSize();
+    }
+
+    private void sendPart(boolean hasMore) {
+        RestoreRecords message = part.setHasMore(hasMore).build();
+        long epoch = Retries.sendRequest(() -> OperatorCalls.restoreRecords(client.asBlocking(), message))
+                .epoch();
+        part.clearOperations().clearExpectedVersion().setPreviousEpoch(epoch);
+        partBytes = 0;
+    }
+
+    private ExportPage readExportPage(ByteString cursor) {
+        Scan scan = Scan.newBuilder().setExportCursor(cursor).build();
+        return Retries.sendRequest(() -> OperatorCalls.readExportPage(client.asBlocking(), customerId, scan));
+    }
+
+    private static boolean isBefore(ByteString key, ByteString otherKey) {
+        return ByteString.unsignedLexicographicalComparator().compare(key, otherKey) < 0;
+    }
+}

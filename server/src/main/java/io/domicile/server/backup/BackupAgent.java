@@ -1,0 +1,163 @@
+package io.domicile.server.backup;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.core.backup.BackupException;
+import io.domicile.core.backup.BackupShard;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.FatalErrors;
+import io.domicile.server.json.StrictJson;
+import io.domicile.server.metrics.Logging;
+import io.domicile.storage.directory.DataDirectory;
+import io.domicile.transport.Identity;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The process of a backup agent. It needs no orderly stop, since a restart continues from its last checkpoint. */
+public final class BackupAgent {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupAgent.class);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+    private final AgentFiles files;
+    private final AgentCredentials credentials;
+    private final Identity identity;
+    private final List<AgentShard> shards = new ArrayList<>();
+    private Topology storedTopology;
+
+    private BackupAgent(AgentFiles files) throws IOException {
+        this.files = files;
+        credentials = new AgentCredentials(files);
+        identity = credentials.getTls().getIdentity();
+        storedTopology = files.readTopology();
+    }
+
+    /** Never returns. A mismatch of the files, and the agent's retirement, are {@link IllegalArgumentException}s for the operator. */
+    public static void runAgent(AgentFiles files) throws IOException, InterruptedException {
+        AgentFiles.Config config = files.readConfig();
+        BackupAgent agent = new BackupAgent(files);
+        Topology.Backup backup = agent.findBackup();
+        // The label is not read again, because closing any descriptor of a file releases the process's lock.
+        try (FileChannel label = FileChannel.open(files.findLabelFile(), StandardOpenOption.WRITE)) {
+            require(label.tryLock() != null, "another process uses the repository in " + files.findDataDirectory());
+            Logging.configureLog(
+                    config.logFile() == null ? null : files.directory().resolve(config.logFile()), "info");
+            agent.runShards(backup, Objects.requireNonNullElse(config.listenHost(), backup.host()));
+        }
+    }
+
+    /** Returns the agent's entry in the map, once the certificate and the repository agree with it. */
+    private Topology.Backup findBackup() throws IOException {
+        AgentFiles.Label label = files.readLabel();
+        require(
+                identity.role() == Role.BACKUP
+                        && identity.clusterId().equals(label.clusterId())
+                        && identity.jurisdiction().equals(label.jurisdiction())
+                        && identity.name().equals(label.name()),
+                "%s is the certificate of %s %s in jurisdiction %s of cluster %s, but the repository belongs to backup %s in jurisdiction %s of cluster %s"
+                        .formatted(
+                                files.getCertFile(),
+                                identity.role().getRoleName(),
+                                identity.name(),
+                                identity.jurisdiction(),
+                                identity.clusterId(),
+                                label.name(),
+                                label.jurisdiction(),
+                                label.clusterId()));
+        Topology.Backup backup = storedTopology
+                .findJurisdiction(label.jurisdiction())
+                .flatMap(map -> map.findBackup(label.name()))
+                .filter(each -> each.diskId().equals(label.diskId()))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        files.getTopologyFile() + " does not list this repository; repeat 'backup add'"));
+        requireNotRetired(backup.retired());
+        return backup;
+    }
+
+    private void runShards(Topology.Backup backup, String listenHost) throws IOException, InterruptedException {
+        try (DomicileClient client = DomicileClient.builder()
+                .setTlsContexts(credentials.getTls())
+                .setTopology(
+                        storedTopology,
+                        HexFormat.of()
+                                .parseHex(
+                                        Files.readString(files.getSecretFile()).strip()))
+                .setIoThreadCount(storedTopology.shardCount())
+                .build()) {
+            for (int index = 0; index < storedTopology.shardCount(); index++) {
+                shards.add(openShard(index, backup, client));
+            }
+            new AgentApi(credentials.getTls(), client::getTopology, shards).bindPort(listenHost, backup.port());
+            shards.forEach(AgentShard::start);
+            LOG.info(
+                    "Backup agent {} of jurisdiction {} listens on port {}",
+                    backup.name(),
+                    identity.jurisdiction(),
+                    backup.port());
+            List<String> problems = List.of();
+            while (true) {
+                Thread.sleep(MAINTENANCE_INTERVAL);
+                credentials.reloadChangedFiles();
+                storeTopology(client.getTopology());
+                requireNotRetired(askShards(BackupShard::isRetired).contains(true));
+                List<String> previous = problems;
+                problems = askShards(shard -> shard.createReport().getProblem());
+                problems.stream()
+                        .filter(problem -> !problem.isEmpty() && !previous.contains(problem))
+                        .forEach(problem -> LOG.warn("The backup makes no progress: {}", problem));
+            }
+        }
+    }
+
+    private AgentShard openShard(int index, Topology.Backup backup, DomicileClient client) throws IOException {
+        try {
+            return new AgentShard(index, files, backup, client, credentials, FatalErrors::haltProcess);
+        } catch (BackupException e) {
+            throw new IOException(
+                    files.findStoreDirectory(index) + ": " + e.getMessage()
+                            + "; run 'backup add' with a new name, and 'backup remove' once this repository is destroyed",
+                    e);
+        }
+    }
+
+    private <T> List<T> askShards(Function<BackupShard, T> question) {
+        return shards.stream()
+                .map(each -> each.<T>callShard((shard, result) -> result.accept(question.apply(shard)))
+                        .join())
+                .toList();
+    }
+
+    /** A restart must reach a node that still exists, and a seed needs the newest map. */
+    private void storeTopology(Topology topology) {
+        if (!topology.equals(storedTopology)) {
+            try {
+                DataDirectory.replaceFile(files.getTopologyFile(), StrictJson.encodeIndented(topology));
+                storedTopology = topology;
+            } catch (IOException e) {
+                LOG.debug("Cannot store the maps: {}", e.toString());
+            }
+        }
+    }
+
+    private void requireNotRetired(boolean isRetired) {
+        require(
+                !isRetired,
+                "backup agent " + identity.name() + " was removed, so no erasure reaches its repository; destroy "
+                        + files.directory());
+    }
+
+    private static void require(boolean condition, String detail) {
+        if (!condition) {
+            throw new IllegalArgumentException(detail);
+        }
+    }
+}
