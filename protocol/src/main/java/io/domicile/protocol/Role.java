@@ -56,7 +56,7 @@ public enum Role {
             Permission.READ_DATA,
             Permission.LIST_DIGESTS,
             Permission.READ_FEED),
-    BACKUP(Permission.MONITOR, Permission.CONNECT, Permission.LOCATE, Permission.READ_DATA, Permission.BACK_UP);
+    BACKUP(Permission.MONITOR, Permission.CONNECT, Permission.LOCATE, Permission.BACK_UP);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never changed after the constructor.
     private final Set<Permission> permissions;

@@ -51,7 +51,7 @@ class RoleTest extends ClusterFixture {
             "monitor", Set.of("monitor"),
             "reader", Set.of("monitor", "reader"),
             "feed", Set.of("monitor", "reader", "feed"),
-            "backup", Set.of("monitor", "reader", "backup"),
+            "backup", Set.of("monitor", "backup"),
             "app", Set.of("monitor", "reader", "app"),
             "operator", Set.of("monitor", "operator"),
             "admin", Set.of("monitor", "reader", "feed", "app", "operator", "admin"));
@@ -340,7 +340,9 @@ class RoleTest extends ClusterFixture {
     }
 
     private static boolean isPermitted(String role, String leastRoles) {
-        return Arrays.stream(leastRoles.split(" or ")).anyMatch(INCLUDED_ROLES.get(role)::contains);
+        // A backup agent locates customers as both of these roles do, and reads no record without being a holder.
+        return (role.equals("backup") && leastRoles.equals("reader or operator"))
+                || Arrays.stream(leastRoles.split(" or ")).anyMatch(INCLUDED_ROLES.get(role)::contains);
     }
 
     private static boolean isAccepted(ProtocolConnection connection, Request.Builder request) throws IOException {

@@ -122,6 +122,10 @@ public final class BackupClient implements AutoCloseable {
                 VERIFICATION_TIMEOUT);
     }
 
+    public BackupPage readPage(BackupQuery query) {
+        return awaitResult(requestPage(query), BackupPage.parser());
+    }
+
     /** Iterates over the parts of the customers of {@code query}. It requests each page when the previous one arrives. */
     public Iterator<BackupCustomer> readCustomers(BackupQuery query) {
         return new Iterator<>() {

@@ -3,7 +3,6 @@ package io.domicile.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.Topology;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

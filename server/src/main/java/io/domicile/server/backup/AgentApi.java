@@ -7,8 +7,8 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupShard;
+import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
-import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupPage;
 import io.domicile.protocol.wire.BackupQuery;
@@ -46,7 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The HTTP port of an agent, which only the command line uses. An admin of its jurisdiction posts a {@link BackupRequest}. The answer is
+ * The HTTP port of an agent, which only the command line uses. An admin or a node of its jurisdiction posts a {@link BackupRequest}. The answer is
  * the encoded result, or a problem.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
@@ -93,10 +93,10 @@ public final class AgentApi {
         Topology topology = topologySource.get();
         if (caller.isRevoked(topology)) {
             throw new DomicileException(ErrorCode.PERMISSION_DENIED, caller.describeRevocation());
-        } else if (caller.role() != Role.ADMIN) {
+        } else if (!caller.role().hasPermission(Permission.RESTORE_DATA)) {
             throw new DomicileException(
                     ErrorCode.PERMISSION_DENIED,
-                    "a backup agent needs role admin, not " + caller.role().getRoleName());
+                    caller.role().describeRefusal("a request to a backup agent", Permission.RESTORE_DATA));
         }
         BackupRequest request = parseRequest(http);
         return switch (request.getCommandCase()) {

@@ -183,7 +183,7 @@ final class ClientSessions {
                     Response.newBuilder()
                             .setCallId(request.getCallId())
                             .setFailure(Requests.createFailure(
-                                    FailureCode.FAILURE_CODE_PERMISSION_DENIED,
+                                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
                                     "the certificate of " + user.name()
                                             + " is not that of the backup agent in the request"))
                             .build());
