@@ -246,7 +246,8 @@ class DeployCommandsTest {
         JsonNode result = CommandResult.runCommand("cert", "renew", "--dir", root, "--days", 1000, "--output", "json")
                 .parseOutput();
 
-        assertThat(result.get("certificates")).hasSize(15);
+        assertThat(result.get("certificates"))
+                .hasSize(3 * (1 + Role.listUserRoles().size()));
         X509Certificate renewed = PemFiles.readCertificate(file);
         renewed.verify(
                 PemFiles.readCertificate(configFile.resolveSibling("ca.pem")).getPublicKey());
