@@ -105,8 +105,8 @@ enum PlantedBug {
             Invariant.RESIDENCY),
     DONE_WITH_HOLDER_DOWN(
             "core.move.Settlement",
-            "HolderSet.isLive(holder) && findStatement(holder) == null",
-            "HolderSet.isLive(holder) && findStatement(holder) == null"
+            "!isExempt && findStatement(holder) == null",
+            "!isExempt && findStatement(holder) == null"
                     + " && (holder.getNodeId() == localShard.getNodeId()"
                     + " || peers.get(holder.getNodeId()).isReachable())",
             Invariant.ERASURE,
