@@ -1,8 +1,5 @@
 package io.domicile.storage.segment;
 
-import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.HeaderView;
-import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.segment.file.DamageMarker;
@@ -12,14 +9,12 @@ import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Address;
-import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.ExtentBuilder;
 import io.domicile.storage.segment.format.FooterEntry;
 import io.domicile.storage.segment.format.FooterParity;
 import io.domicile.storage.segment.format.Manifest;
-import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.index.ChangeBuffer;
@@ -30,24 +25,19 @@ import io.domicile.storage.segment.index.DigestCursor;
 import io.domicile.storage.segment.index.DigestRange;
 import io.domicile.storage.segment.index.HeaderCache;
 import io.domicile.storage.segment.index.PendingErasures;
-import io.domicile.storage.segment.index.PlacementDecoder;
 import io.domicile.storage.segment.job.DeletionRetention;
 import io.domicile.storage.segment.job.MergeCandidates;
 import io.domicile.storage.segment.job.Storage;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
 final class StoreRecovery {
-    private static final int PREFETCH_COUNT = 128;
 
     /** The state of an opened store. */
     record Result(
@@ -64,28 +54,23 @@ final class StoreRecovery {
     private final SegmentFiles files;
     private final SegmentLog log;
     private final DamageMarker damageMarker;
-    private final long purgedSegmentId;
     private final CustomerIndex index;
-    private final HeaderCache headerCache;
-    private final ChangeBuffer buffer;
-    private final MergeCandidates mergeCandidates;
-    private final DamageTracker damage;
-    private final PlacementDecoder placementDecoder = new PlacementDecoder();
-    private final HeaderView header = new HeaderView();
-    private final ProtoReader headerReader = new ProtoReader();
-    private final LongArrayList prefetchedDigestHighs = new LongArrayList();
+    private final Result result;
 
-    private StoreRecovery(Storage storage, DamageMarker damageMarker, long purgedSegmentId) {
+    private StoreRecovery(Storage storage, DamageMarker damageMarker) {
         this.storage = storage;
         this.files = storage.files();
         this.log = storage.log();
         this.index = storage.index();
-        this.headerCache = new HeaderCache(storage.settings(), index);
-        this.mergeCandidates = new MergeCandidates(storage.settings(), index);
-        this.buffer = new ChangeBuffer(storage.settings(), index);
-        this.damage = new DamageTracker(index, storage.salvageReader(), headerCache, buffer);
         this.damageMarker = damageMarker;
-        this.purgedSegmentId = purgedSegmentId;
+        HeaderCache headerCache = new HeaderCache(storage.settings(), index);
+        ChangeBuffer buffer = new ChangeBuffer(storage.settings(), index);
+        result = new Result(
+                storage,
+                headerCache,
+                buffer,
+                new MergeCandidates(storage.settings(), index),
+                new DamageTracker(index, storage.salvageReader(), headerCache, buffer));
     }
 
     static Result recoverStore(
@@ -123,18 +108,20 @@ final class StoreRecovery {
                 new ExtentReader(new ExtentSource(files), settings, settings.stepBytes()),
                 new ExtentBuilder(settings.blockBytes()),
                 new DeletionRetention());
-        StoreRecovery recovery = new StoreRecovery(storage, damageMarker, manifest.purgedSegmentId());
+        StoreRecovery recovery = new StoreRecovery(storage, damageMarker);
         recovery.openSegments(disk, slots);
-        recovery.rebuildIndex(isCopy);
+        recovery.rebuildIndex(isCopy, manifest.purgedSegmentId());
+        // The device has written the zeros meanwhile.
+        slots.forEach(slot -> files.confirmZeros(slot, 0, files.getFile(slot).getSizeBytes()));
         space.setCustomerCount(index.getEntryCount());
         // The number of customers decides how many of the unlisted files stay as spares.
         slots.forEach(slot -> files.releaseFile(slot, settings.segmentBytes()));
         space.measureSpace();
 
-        return new Result(storage, recovery.headerCache, recovery.buffer, recovery.mergeCandidates, recovery.damage);
+        return recovery.result;
     }
 
-    /** Removes the slots of the listed segments from {@code unlistedSlots}, and zeroes the files of the others. */
+    /** Removes the slots of the listed segments from {@code unlistedSlots}, and starts to zero the files of the others. */
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
         for (Segment segment : List.copyOf(log.getSegments())) {
             if (unlistedSlots.contains(segment.slot) && getFileSize(disk, segment.slot) >= segment.sizeBytes) {
@@ -149,7 +136,7 @@ final class StoreRecovery {
             log.commit();
         }
         for (int slot : unlistedSlots) {
-            files.clearRange(slot, 0, files.openFile(slot, null).getSizeBytes());
+            files.writeZeros(slot, 0, files.openFile(slot, null).getSizeBytes());
         }
     }
 
@@ -159,23 +146,15 @@ final class StoreRecovery {
         }
     }
 
-    private void rebuildIndex(boolean isCopy) {
+    private void rebuildIndex(boolean isCopy, long purgedSegmentId) {
+        IndexLoader loader = new IndexLoader(result, damageMarker, purgedSegmentId);
         for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
-            List<FooterEntry> entries = new ArrayList<>();
-            FooterEntry.Integrity integrity = storage.salvageReader()
-                    .readFooter(segment, SalvageReader.Source.PAGE_CACHE, entry -> {
-                        entries.add(entry);
-                        if (entries.size() == PREFETCH_COUNT) {
-                            loadEntries(segment, entries);
-                            entries.clear();
-                        }
-                    });
-            loadEntries(segment, entries);
+            FooterEntry.Integrity integrity = loader.loadFooter(segment);
             if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
                 damageMarker.create();
             }
             if (integrity != FooterEntry.Integrity.INTACT) {
-                damage.markSegment(segment);
+                result.damage().markSegment(segment);
             } else if (segment.id == log.getHeadId()) {
                 files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
                 FooterParity parity = storage.salvageReader().readParity(segment, SalvageReader.Source.PAGE_CACHE);
@@ -193,100 +172,6 @@ final class StoreRecovery {
         }
     }
 
-    private void loadEntries(Segment segment, List<FooterEntry> entries) {
-        prefetchedDigestHighs.clear();
-        for (FooterEntry entry : entries) {
-            long digestHigh = entry.getDigest().high();
-            if (prefetchedDigestHighs.isEmpty() || prefetchedDigestHighs.topLong() != digestHigh) {
-                prefetchedDigestHighs.add(digestHigh);
-            }
-        }
-        index.prefetchEntries(prefetchedDigestHighs);
-        segment.entryCount += entries.size();
-        Customer customer = null;
-        for (FooterEntry entry : entries) {
-            customer = loadEntry(segment, entry, customer);
-        }
-    }
-
-    /**
-     * Entries arrive newest first, so the first descriptor of a customer is its state and precedes its extents.
-     *
-     * @param lastLoaded the result of the previous call, which saves most extents a lookup
-     */
-    private @Nullable Customer loadEntry(Segment segment, FooterEntry entry, @Nullable Customer lastLoaded) {
-        Digest digest = entry.getDigest();
-        boolean isDescriptor = entry.getKind() == FooterEntry.KIND_DESCRIPTOR;
-        if (isDescriptor && index.hasDescriptor(digest)) {
-            return lastLoaded;
-        }
-        Customer customer =
-                lastLoaded != null && lastLoaded.digestHigh == digest.high() && lastLoaded.digestLow == digest.low()
-                        ? lastLoaded
-                        : index.findOrAdd(digest.high(), digest.low());
-        if (isDescriptor) {
-            loadDescriptor(customer, segment, entry);
-        } else if (!Runs.containsAddress(customer.extents, entry.getExtentAddress())) {
-            customer.deadExtents = Runs.concatenate(customer.deadExtents, new long[] {entry.getExtentAddress()});
-            if (mayAwaitErasure(customer)) {
-                storage.erasures().addCustomer(customer);
-            }
-        }
-        return customer;
-    }
-
-    private boolean mayAwaitErasure(Customer customer) {
-        if (customer.descriptor == Address.NONE) {
-            // The extent is newer than any descriptor, so it is of an import or merge that never finished.
-            return true;
-        }
-        // A purge zeroes dead extents of the present generation too, and a crash may have left those torn.
-        return customer.isFenced() && log.getSegment(customer.descriptor).id >= purgedSegmentId;
-    }
-
-    private void loadDescriptor(Customer customer, Segment segment, FooterEntry entry) {
-        customer.descriptor =
-                Address.pack(false, segment.slot, segment.footerStart + entry.getOffset(), entry.getLengthBytes());
-        segment.countDescriptor(customer.descriptor, 1);
-        Descriptor descriptor = Descriptor.decode(entry);
-        customer.setEverRemoved(descriptor.everRemoved());
-        if (descriptor.encodedHeader() == null) {
-            return;
-        }
-        header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()), placementDecoder);
-        if (hasAllSegments(descriptor.extents(), segment)) {
-            customer.extents = descriptor.extents();
-            customer.setShadowedBytes(descriptor.shadowedBytes());
-            log.addShadowedBytes(customer.getShadowedBytes());
-            customer.setDeltaFloorSequence(descriptor.deltaFloorSequence());
-            for (long extent : customer.extents) {
-                log.getSegment(extent).countExtent(extent, 1);
-            }
-            if (descriptor.damaged()) {
-                damage.setDamaged(customer, descriptor.mayLackChanges());
-            }
-        } else {
-            damageMarker.create();
-            buffer.setPending(buffer.createChanges(customer, header.getGeneration(), true));
-            buffer.queueCustomer(customer);
-            storage.erasures().addCustomer(customer);
-            damage.setDamaged(customer, /* mayLackChanges= */ true);
-        }
-        headerCache.putHeader(customer, header);
-        mergeCandidates.considerCustomer(customer);
-    }
-
-    /** A segment that is newer than the descriptor's has reused the slot of the one that the descriptor names. */
-    private boolean hasAllSegments(long[] extents, Segment descriptorSegment) {
-        for (long extent : extents) {
-            Segment extentSegment = log.findSegment(extent);
-            if (extentSegment == null || extentSegment.id > descriptorSegment.id) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** A customer whose newest descriptor is lost has an older one, whose extents an erasure may have overwritten. */
     private void inspectCustomer(Customer customer) {
         if (customer.pending != null) {
@@ -294,7 +179,7 @@ final class StoreRecovery {
             log.getSegment(customer.descriptor).countDescriptor(customer.descriptor, -1);
             customer.descriptor = Address.NONE;
         } else if (!Arrays.stream(customer.extents).allMatch(address -> isIntact(address, customer))) {
-            damage.markCustomer(customer);
+            result.damage().markCustomer(customer);
         }
     }
 

@@ -70,6 +70,12 @@ public final class SalvageReader {
                 Address.getSlot(address), Address.getOffset(address), Address.getLength(address), Source.PAGE_CACHE);
     }
 
+    /** Reads the footer to its own offset in {@code target}, which has the segment's size. Returns whether it was readable. */
+    public boolean tryCopyFooter(Segment segment, byte[] target) {
+        ByteBuffer range = ByteBuffer.wrap(target).slice(segment.footerStart, segment.sizeBytes - segment.footerStart);
+        return tryRead(files.getFile(segment.slot), segment.footerStart, range, Source.PAGE_CACHE);
+    }
+
     /** Passes the intact and the corrected entries to {@code consumer}, newest first. */
     public FooterEntry.Integrity readFooter(Segment segment, Source source, Consumer<FooterEntry> consumer) {
         Range footer = readFooterRange(segment, segment.footerStart, source);

@@ -361,6 +361,11 @@ public final class SegmentFiles implements AutoCloseable {
      */
     public void clearRange(int slot, long fromOffset, long toOffset) {
         writeZeros(slot, fromOffset, toOffset - fromOffset);
+        confirmZeros(slot, fromOffset, toOffset);
+    }
+
+    /** Completes {@link #clearRange} for a range that {@link #writeZeros} has covered. */
+    public void confirmZeros(int slot, long fromOffset, long toOffset) {
         syncFile(slot);
         verifyZeros(slot, fromOffset, toOffset);
     }

@@ -34,6 +34,10 @@ public record Descriptor(
         boolean everRemoved,
         boolean damaged,
         boolean mayLackChanges) {
+    private static final int EXTENT_COUNT_OFFSET = 8;
+    private static final int HEADER_LENGTH_OFFSET = 12;
+    private static final int FLAGS_OFFSET = 16;
+    private static final int DELTA_FLOOR_OFFSET = 20;
     private static final int FIXED_BODY_BYTES = 28;
 
     /** The length for a customer that was removed. */
@@ -46,18 +50,20 @@ public record Descriptor(
     private static final int NO_HEADER = -1;
 
     public static Descriptor decode(FooterEntry entry) {
-        ByteBuffer body = entry.getBody();
-        long shadowedBytes = body.getLong();
-        int extentCount = body.getInt();
-        int headerBytes = body.getInt();
-        int flags = body.getInt();
-        long deltaFloorSequence = (flags & HAS_DELTA_FLOOR) != 0 ? body.getLong() : 0;
+        byte[] bytes = entry.getArray();
+        int offset = entry.getOffset() + FooterEntry.HEADER_BYTES;
+        long shadowedBytes = Bytes.getLong(bytes, offset);
+        int extentCount = Bytes.getInt(bytes, offset + EXTENT_COUNT_OFFSET);
+        int headerBytes = Bytes.getInt(bytes, offset + HEADER_LENGTH_OFFSET);
+        int flags = Bytes.getInt(bytes, offset + FLAGS_OFFSET);
+        long deltaFloorSequence =
+                (flags & HAS_DELTA_FLOOR) != 0 ? Bytes.getLong(bytes, offset + DELTA_FLOOR_OFFSET) : 0;
+        offset += (flags & HAS_DELTA_FLOOR) != 0 ? FIXED_BODY_BYTES : DELTA_FLOOR_OFFSET;
         long[] extents = extentCount == 0 ? Runs.EMPTY : new long[extentCount];
-        for (int index = 0; index < extentCount; index++) {
-            extents[index] = body.getLong();
+        for (int index = 0; index < extentCount; index++, offset += Long.BYTES) {
+            extents[index] = Bytes.getLong(bytes, offset);
         }
-        Slice encodedHeader =
-                headerBytes == NO_HEADER ? null : new Slice().wrap(body.array(), body.position(), headerBytes);
+        Slice encodedHeader = headerBytes == NO_HEADER ? null : new Slice().wrap(bytes, offset, headerBytes);
         if ((flags & HAS_DELTA_FLOOR) == 0 && encodedHeader != null) {
             deltaFloorSequence =
                     encodedHeader.parseMessage(CustomerHeader.parser()).getSequence();

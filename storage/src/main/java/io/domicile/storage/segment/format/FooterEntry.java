@@ -79,6 +79,11 @@ public final class FooterEntry {
         return staleId > 0 && staleId < segmentId ? entry : null;
     }
 
+    /** Returns an entry that {@link #parseAt} has accepted. */
+    public static FooterEntry wrapIntactEntry(byte[] bytes, int offset) {
+        return new FooterEntry(bytes, offset);
+    }
+
     private static @Nullable FooterEntry wrapPlausibleEntry(byte[] bytes, int offset) {
         FooterEntry entry = new FooterEntry(bytes, offset);
         boolean plausible = bytes.length - offset >= HEADER_BYTES
@@ -161,9 +166,19 @@ public final class FooterEntry {
     }
 
     public Digest getDigest() {
-        return new Digest(
-                Bytes.getLong(bytes, offset + DIGEST_OFFSET),
-                Bytes.getLong(bytes, offset + DIGEST_OFFSET + Long.BYTES));
+        return new Digest(getDigestHigh(), getDigestLow());
+    }
+
+    public long getDigestHigh() {
+        return Bytes.getLong(bytes, offset + DIGEST_OFFSET);
+    }
+
+    public long getDigestLow() {
+        return Bytes.getLong(bytes, offset + DIGEST_OFFSET + Long.BYTES);
+    }
+
+    byte[] getArray() {
+        return bytes;
     }
 
     public long getExtentAddress() {

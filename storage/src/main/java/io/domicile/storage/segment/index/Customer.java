@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Customer {
     public static final int MAX_PREFIX_TAG = 63;
 
+    /** The {@link #entry} of a result of {@link CustomerIndex#createDraft}. It lies in the padding of a page. */
+    static final int DRAFT_ENTRY = -1;
+
     private static final int PRESENT = 1;
     private static final int DAMAGED = 1 << 1;
     private static final int EVER_REMOVED = 1 << 2;
@@ -146,7 +149,11 @@ public final class Customer {
 
     /** Returns whether a removal or a new generation may have left extents that a purge must erase. */
     public boolean isFenced() {
-        return wasEverRemoved() || generation != 0;
+        return isFenced(flags, generation);
+    }
+
+    static boolean isFenced(int flags, int generation) {
+        return (flags & EVER_REMOVED) != 0 || generation != 0;
     }
 
     boolean hasDeletedRanges() {

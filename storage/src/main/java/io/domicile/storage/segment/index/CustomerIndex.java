@@ -101,10 +101,26 @@ public final class CustomerIndex implements AutoCloseable {
     }
 
     /** Loads no customer. */
-    public boolean hasDescriptor(Digest digest) {
-        int entry = table.findEntry(digest.high(), digest.low());
+    public boolean hasDescriptor(long digestHigh, long digestLow) {
+        int entry = table.findEntry(digestHigh, digestLow);
         return entry != Entries.NONE
                 && (entries.isLoaded(entry) ? getLoaded(entry).descriptor != Address.NONE : codec.hasDescriptor(entry));
+    }
+
+    /**
+     * Returns an object for {@link HeaderCache#addSavedCustomer} that is not in the index, or null if the digest has an entry, or the
+     * customer would stay loaded.
+     */
+    public @Nullable Customer createDraft(long digestHigh, long digestLow, int extentCount) {
+        return table.findEntry(digestHigh, digestLow) == Entries.NONE && canStoreExtents(extentCount)
+                ? new Customer(digestHigh, digestLow, Customer.DRAFT_ENTRY)
+                : null;
+    }
+
+    /** Notes an extent as dead unless it is live. Returns false, without a change, if the caller must load the customer for that. */
+    public boolean tryAddSavedExtent(long digestHigh, long digestLow, long address) {
+        int entry = table.findEntry(digestHigh, digestLow);
+        return entry != Entries.NONE && !entries.isLoaded(entry) && codec.tryAddExtent(entry, address);
     }
 
     public @Nullable Customer find(Digest digest) {
@@ -241,6 +257,20 @@ public final class CustomerIndex implements AutoCloseable {
         customer.generation = header.getGeneration();
         customer.sequence = header.getSequence();
         codec.writeHeader(customer, header);
+    }
+
+    /** Adds a visible customer that is not loaded. Afterwards {@code draft} can only be read. */
+    void addDraft(Customer draft, HeaderView header) {
+        draft.setPresent(true);
+        int entry = table.addEntry(draft.digestHigh, draft.digestLow, codec.prepareEntry(draft, header));
+        codec.writePreparedEntry(entry, draft);
+        table.showEntry(entry);
+        draft.entry = Entries.NONE;
+    }
+
+    private boolean canStoreExtents(int extentCount) {
+        return extentCount <= MAX_UNLOADED_EXTENTS
+                && EntryCodec.computeMaxPayloadBytes(extentCount) <= entries.getMaxPayloadBytes();
     }
 
     /** Makes a customer present and visible. {@link #takeRemoval} would return false for it. */

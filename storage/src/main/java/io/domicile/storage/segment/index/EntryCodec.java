@@ -51,6 +51,9 @@ final class EntryCodec {
     private final PageMemory memory;
     private final Entries entries;
     private final long[] fields = new long[PackedFields.FIELD_COUNT];
+    private final long[] stateFields = new long[PackedFields.FIELD_COUNT];
+    private int preparedHeaderLengths;
+    private int preparedStateLengths;
     private int lastPayloadBytes = FIELDS_OFFSET;
 
     EntryCodec(PageMemory memory, Entries entries) {
@@ -81,17 +84,7 @@ final class EntryCodec {
 
     /** Writes the numbers of {@code header}, and the attributes of a loaded customer. */
     void writeHeader(Customer customer, HeaderView header) {
-        fields[SEQUENCE] = header.getSequence();
-        fields[GENERATION_AND_ATTRIBUTES] =
-                ((long) header.getGeneration() << Integer.SIZE) | Integer.toUnsignedLong(customer.attributes);
-        fields[VERSION] = header.getVersion();
-        fields[WATERMARK] = header.getWatermarkMillis();
-        fields[LATEST_REQUEST] = header.getLatestRequestMillis();
-        fields[REQUEST_OFFSET] =
-                encodeZigZag64(header.getRequestOffsetMillis() - fields[LATEST_REQUEST] + fields[WATERMARK]);
-        fields[COMMIT_TIME] = encodeZigZag64(header.getCommitTime() - fields[LATEST_REQUEST] * MICROS_PER_MILLI);
-        fields[CLOCK_READING] = header.getClockReading();
-        int lengths = PackedFields.computeLengths(fields);
+        int lengths = encodeHeader(customer, header);
         int payloadBytes = FIELDS_OFFSET + PackedFields.sumLengths(lengths);
         if (payloadBytes > entries.getPayloadCapacity(customer.entry)) {
             customer.entry = entries.resizeEntry(customer.entry, payloadBytes);
@@ -99,6 +92,64 @@ final class EntryCodec {
         long address = entries.getPayloadAddress(customer.entry);
         memory.putInt(address, lengths);
         PackedFields.writeFields(memory, address + FIELDS_OFFSET, lengths, fields);
+    }
+
+    static int computeMaxPayloadBytes(int extentCount) {
+        return FIELDS_OFFSET + Long.BYTES * (2 * PackedFields.FIELD_COUNT + extentCount);
+    }
+
+    /** Encodes a customer without dead extents for {@link #writePreparedEntry}, and returns the size of its payload. */
+    int prepareEntry(Customer customer, HeaderView header) {
+        preparedHeaderLengths = encodeHeader(customer, header);
+        preparedStateLengths = encodeState(customer);
+        return FIELDS_OFFSET
+                + PackedFields.sumLengths(preparedHeaderLengths)
+                + PackedFields.sumLengths(preparedStateLengths)
+                + Long.BYTES * customer.extents.length;
+    }
+
+    void writePreparedEntry(int entry, Customer customer) {
+        long address = entries.getPayloadAddress(entry);
+        memory.putInt(address, preparedHeaderLengths);
+        PackedFields.writeFields(memory, address + FIELDS_OFFSET, preparedHeaderLengths, fields);
+        writeState(address, preparedStateLengths, customer);
+    }
+
+    /**
+     * Adds an extent to the dead ones of a customer that is not loaded, unless it is live. Returns false, without a change, if the
+     * entry is full, or if the customer has no descriptor or {@link Customer#isFenced}.
+     */
+    boolean tryAddExtent(int entry, long extent) {
+        long address = entries.getPayloadAddress(entry);
+        int lengths = memory.getInt(address + STATE_LENGTHS_OFFSET);
+        long stateAddress = getStateAddress(address);
+        long extentsAddress = stateAddress + PackedFields.sumLengths(lengths);
+        PackedFields.readFields(memory, stateAddress, lengths, stateFields);
+        for (int index = 0; index < stateFields[EXTENT_COUNT]; index++) {
+            if (memory.getLong(extentsAddress + (long) Long.BYTES * index) == extent) {
+                return true;
+            }
+        }
+        int extentCount = (int) (stateFields[EXTENT_COUNT] + stateFields[DEAD_EXTENT_COUNT]);
+        int generation = (int) (readHeaderField(address, GENERATION_AND_ATTRIBUTES) >>> Integer.SIZE);
+        if (stateFields[DESCRIPTOR] == Address.NONE
+                || Customer.isFenced((int) stateFields[FLAGS], generation)
+                || computeMaxPayloadBytes(extentCount + 1) > entries.getMaxPayloadBytes()) {
+            return false;
+        }
+        stateFields[DEAD_EXTENT_COUNT]++;
+        int newLengths = PackedFields.computeLengths(stateFields);
+        int oldOffset = (int) (extentsAddress - address);
+        int newOffset = (int) (stateAddress - address) + PackedFields.sumLengths(newLengths);
+        address = entries.getPayloadAddress(entries.resizeEntry(entry, newOffset + Long.BYTES * (extentCount + 1)));
+        for (int index = extentCount - 1; newOffset != oldOffset && index >= 0; index--) {
+            long extentOffset = (long) Long.BYTES * index;
+            memory.putLong(address + newOffset + extentOffset, memory.getLong(address + oldOffset + extentOffset));
+        }
+        memory.putLong(address + newOffset + (long) Long.BYTES * extentCount, extent);
+        memory.putInt(address + STATE_LENGTHS_OFFSET, newLengths);
+        PackedFields.writeFields(memory, getStateAddress(address), newLengths, stateFields);
+        return true;
     }
 
     /** Predicts the size of a new entry, since consecutive customers are often alike. */
@@ -144,30 +195,18 @@ final class EntryCodec {
 
     /** Moves the state of an idle customer into its entry, or returns false if no entry is large enough. */
     boolean tryStoreState(Customer customer) {
-        fields[FLAGS] = customer.flags;
-        fields[DESCRIPTOR] = Long.rotateLeft(customer.descriptor, DESCRIPTOR_ROTATION);
-        fields[EXTENT_COUNT] = customer.extents.length;
-        fields[DEAD_EXTENT_COUNT] = customer.deadExtents.length;
-        fields[CACHE_ENTRIES] = Long.rotateLeft(customer.getCacheEntries(), CACHE_ENTRIES_ROTATION);
-        fields[LAST_CHANGE_POSITION] = customer.lastChangePosition - ChangeRing.NO_POSITION;
-        fields[SHADOWED_BYTES] = customer.getShadowedBytes();
-        fields[DELTA_FLOOR] = customer.getDeltaFloorSequence();
-        int lengths = PackedFields.computeLengths(fields);
-
+        int lengths = encodeState(customer);
         long address = entries.getPayloadAddress(customer.entry);
-        int headerEnd = FIELDS_OFFSET + PackedFields.sumLengths(memory.getInt(address));
-        int stateEnd = headerEnd + PackedFields.sumLengths(lengths);
-        long payloadBytes = stateEnd + Long.BYTES * (fields[EXTENT_COUNT] + fields[DEAD_EXTENT_COUNT]);
+        long payloadBytes = getStateAddress(address)
+                - address
+                + PackedFields.sumLengths(lengths)
+                + (long) Long.BYTES * (customer.extents.length + customer.deadExtents.length);
         if (payloadBytes > entries.getMaxPayloadBytes()) {
             return false;
         }
         lastPayloadBytes = (int) payloadBytes;
         entries.setLoaded(customer.entry, false);
-        address = entries.getPayloadAddress(entries.resizeEntry(customer.entry, lastPayloadBytes));
-        memory.putInt(address + STATE_LENGTHS_OFFSET, lengths);
-        PackedFields.writeFields(memory, address + headerEnd, lengths, fields);
-        writeExtents(address + stateEnd, customer.extents);
-        writeExtents(address + stateEnd + (long) Long.BYTES * customer.extents.length, customer.deadExtents);
+        writeState(entries.getPayloadAddress(entries.resizeEntry(customer.entry, lastPayloadBytes)), lengths, customer);
         return true;
     }
 
@@ -177,6 +216,44 @@ final class EntryCodec {
         return PackedFields.readField(
                         memory, getStateAddress(address), memory.getInt(address + STATE_LENGTHS_OFFSET), DESCRIPTOR)
                 != Address.NONE;
+    }
+
+    /** Fills {@link #fields}, and returns their lengths. */
+    private int encodeHeader(Customer customer, HeaderView header) {
+        fields[SEQUENCE] = header.getSequence();
+        fields[GENERATION_AND_ATTRIBUTES] =
+                ((long) header.getGeneration() << Integer.SIZE) | Integer.toUnsignedLong(customer.attributes);
+        fields[VERSION] = header.getVersion();
+        fields[WATERMARK] = header.getWatermarkMillis();
+        fields[LATEST_REQUEST] = header.getLatestRequestMillis();
+        fields[REQUEST_OFFSET] =
+                encodeZigZag64(header.getRequestOffsetMillis() - fields[LATEST_REQUEST] + fields[WATERMARK]);
+        fields[COMMIT_TIME] = encodeZigZag64(header.getCommitTime() - fields[LATEST_REQUEST] * MICROS_PER_MILLI);
+        fields[CLOCK_READING] = header.getClockReading();
+        return PackedFields.computeLengths(fields);
+    }
+
+    /** Fills {@link #stateFields}, and returns their lengths. */
+    private int encodeState(Customer customer) {
+        stateFields[FLAGS] = customer.flags;
+        stateFields[DESCRIPTOR] = Long.rotateLeft(customer.descriptor, DESCRIPTOR_ROTATION);
+        stateFields[EXTENT_COUNT] = customer.extents.length;
+        stateFields[DEAD_EXTENT_COUNT] = customer.deadExtents.length;
+        stateFields[CACHE_ENTRIES] = Long.rotateLeft(customer.getCacheEntries(), CACHE_ENTRIES_ROTATION);
+        stateFields[LAST_CHANGE_POSITION] = customer.lastChangePosition - ChangeRing.NO_POSITION;
+        stateFields[SHADOWED_BYTES] = customer.getShadowedBytes();
+        stateFields[DELTA_FLOOR] = customer.getDeltaFloorSequence();
+        return PackedFields.computeLengths(stateFields);
+    }
+
+    /** Writes {@link #stateFields} and the extents behind the header of the payload at {@code address}. */
+    private void writeState(long address, int lengths, Customer customer) {
+        long stateAddress = getStateAddress(address);
+        long extentsAddress = stateAddress + PackedFields.sumLengths(lengths);
+        memory.putInt(address + STATE_LENGTHS_OFFSET, lengths);
+        PackedFields.writeFields(memory, stateAddress, lengths, stateFields);
+        writeExtents(extentsAddress, customer.extents);
+        writeExtents(extentsAddress + (long) Long.BYTES * customer.extents.length, customer.deadExtents);
     }
 
     private long readHeaderField(long address, int index) {

@@ -105,11 +105,21 @@ public final class HeaderCache {
         if (!customer.isPresent()) {
             index.addCustomer(customer);
         }
+        putAttributes(customer, header);
+        index.writeHeader(customer, header);
+    }
+
+    /** Adds a result of {@link CustomerIndex#createDraft} to the index. */
+    public void addSavedCustomer(Customer draft, HeaderView header) {
+        putAttributes(draft, header);
+        index.addDraft(draft, header);
+    }
+
+    private void putAttributes(Customer customer, HeaderView header) {
         customer.attributes = putUnfinishedMoves(customer, header.hasUnfinishedMoves())
                 | putWork(customer, header.getWork())
                 | (HeaderView.isResident(header.getPlacement()) ? RESIDENT : 0)
                 | (putPlacement(customer, header) << PLACEMENT_SHIFT);
-        index.writeHeader(customer, header);
     }
 
     /** Returns false if the placement was evicted. */

@@ -145,7 +145,8 @@ class CustomerIndexTest {
             assertThat(isVisible ? header.toMessage() : null)
                     .isEqualTo(expected != null && expected.isVisible ? expected.header : null);
             if (expected != null) {
-                assertThat(index.hasDescriptor(digest)).isEqualTo(expected.state.getLong(0) != Address.NONE);
+                assertThat(index.hasDescriptor(digest.high(), digest.low()))
+                        .isEqualTo(expected.state.getLong(0) != Address.NONE);
                 Customer customer = index.find(digest);
                 assertThat(copyState(customer).toLongArray()).isEqualTo(expected.state.toLongArray());
                 index.readHeader(customer, header);
