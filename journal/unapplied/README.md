@@ -4,7 +4,6 @@ Apply each with `git apply --3way`, test it, and delete it here. None has passed
 
 | Patch | Contents |
 |---|---|
-| `transactions` | The benchmark's workload, the fault harness, the example and the demonstration |
 | `feed` | Whole transactions in cuts, one hybrid time per node, the benchmark's consumer, tests on real processes, and an example |
 | `log` | Reuse of segments, `wal_directory`, and the order of large entries |
 | `takeover-and-generator` | A paced backlog after a takeover, and the generator's layout. One of its tests fails. |

@@ -105,6 +105,14 @@ public final class BlockingClient {
         return awaitResult(() -> client.transact(customerId, operations, options));
     }
 
+    public String getJurisdiction() {
+        return client.getJurisdiction();
+    }
+
+    public String getRegion() {
+        return client.getRegion();
+    }
+
     public PartResults transactAcross(List<Part> parts) {
         return awaitResult(() -> client.transactAcross(parts));
     }

@@ -1,6 +1,7 @@
 package io.domicile.bench.check;
 
 import io.domicile.bench.check.Violation.Kind;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ public final class Account {
     public static final long INITIAL_BALANCE = 10_000;
     private static final int MAX_AMOUNT = 5_000;
     private static final int AMOUNT_SLOT = -2;
+    private static final byte[] NO_AMOUNTS = {};
 
     private final ContentGenerator contents;
     private final int customerIndex;
@@ -21,6 +23,9 @@ public final class Account {
     private final BitSet acknowledgedEntries = new BitSet(0);
     private final BitSet rejectedEntries = new BitSet(0);
     private final BitSet observedEntries = new BitSet(0);
+    /** By sequence number: the amounts of the payments that are parts of transfers, and otherwise 0. */
+    private byte[] transferAmounts = NO_AMOUNTS;
+
     private int nextSequence;
     private int newestAcknowledged;
 
@@ -63,6 +68,9 @@ public final class Account {
 
     /** Returns the amount of a payment. It is never 0, so that a lost or repeated payment changes the balance. */
     public long getAmount(int sequence) {
+        if (sequence < transferAmounts.length && transferAmounts[sequence] != 0) {
+            return transferAmounts[sequence];
+        }
         long bits = contents.deriveBits(customerIndex, AMOUNT_SLOT, sequence);
         long magnitude = 1 + (bits >>> 1) % MAX_AMOUNT;
         return (bits & 1) == 0 ? magnitude : -magnitude;
@@ -74,6 +82,22 @@ public final class Account {
         issuedCredits += Math.max(amount, 0);
         issuedDebits += Math.max(-amount, 0);
         return nextSequence++;
+    }
+
+    /** Makes the next payment one part of a transfer. The magnitude of {@code amount} is at most {@link TransferRequest#MAX_AMOUNT}. */
+    void setNextAmount(int amount) {
+        if (nextSequence >= transferAmounts.length) {
+            transferAmounts = Arrays.copyOf(transferAmounts, 2 * nextSequence + 1);
+        }
+        transferAmounts[nextSequence] = (byte) amount;
+    }
+
+    /** Returns the sum of the parts of transfers among {@code entries}. Over all accounts, it must be 0. */
+    long sumTransfers(BitSet entries) {
+        return entries.stream()
+                .takeWhile(entry -> entry < transferAmounts.length)
+                .mapToLong(entry -> transferAmounts[entry])
+                .sum();
     }
 
     /** Checks a payment that succeeded with {@code version} and left {@code balance}. */

@@ -43,6 +43,11 @@ public final class FinalStateCheck {
         }
     }
 
+    /** Returns the sum of the customer's parts of transfers that the scan has found. */
+    public long sumTransfers() {
+        return customer.hasLedger() ? customer.getAccount().sumTransfers(ledgerEntries) : 0;
+    }
+
     private @Nullable Violation checkRecord(Contents encodedKey, long version, ByteBuffer value) {
         String key = encodedKey.decodeUtf8();
         Integer slot = unseenSlots.remove(key);

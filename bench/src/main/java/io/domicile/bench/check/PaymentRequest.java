@@ -17,6 +17,7 @@ public final class PaymentRequest implements CheckedRequest {
     private final Account account;
     private final Account.Snapshot snapshot;
     private final int sequence;
+    private final long amount;
     private boolean hasUnknownAttempt;
 
     public PaymentRequest(Customer customer) {
@@ -24,6 +25,13 @@ public final class PaymentRequest implements CheckedRequest {
         account = customer.getAccount();
         snapshot = account.takeSnapshot();
         sequence = account.beginPayment();
+        amount = account.getAmount(sequence);
+    }
+
+    /** Returns one side of a {@link TransferRequest}. */
+    static PaymentRequest createPart(Customer customer, int amount) {
+        customer.getAccount().setNextAmount(amount);
+        return new PaymentRequest(customer);
     }
 
     @Override
@@ -33,14 +41,18 @@ public final class PaymentRequest implements CheckedRequest {
 
     @Override
     public void sendAttempt(DomicileClient client, ResultListener listener) {
+        client.transact(customer.getId(), createOperations(), createOptions(), listener);
+    }
+
+    List<Operation> createOperations() {
         Contents entry = Customer.wrapValue(customer.createLedgerValue(sequence));
-        client.transact(
-                customer.getId(),
-                List.of(
-                        Operation.add(Cohort.BALANCE, account.getAmount(sequence), 0),
-                        Operation.put(customer.formatLedgerKey(sequence), entry).withCondition(Condition.IF_ABSENT)),
-                RequestOptions.withIdempotencyKey(customer.formatIdempotencyKey('P', sequence)),
-                listener);
+        return List.of(
+                Operation.add(Cohort.BALANCE, amount, 0),
+                Operation.put(customer.formatLedgerKey(sequence), entry).withCondition(Condition.IF_ABSENT));
+    }
+
+    RequestOptions createOptions() {
+        return RequestOptions.withIdempotencyKey(customer.formatIdempotencyKey('P', sequence));
     }
 
     @Override

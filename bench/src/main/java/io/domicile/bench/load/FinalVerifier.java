@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The checks after the last request: every record of every customer, and the bytes in the nodes' files. */
 final class FinalVerifier {
@@ -34,6 +35,7 @@ final class FinalVerifier {
     private final ClientPool clients;
     private final List<Customer> customers;
     private final ProgressListener progress;
+    private final AtomicLong transferSum = new AtomicLong();
 
     /** The remaining customers of these jurisdictions count as unverified, instead of each waiting for a timeout. */
     private final Set<Integer> unavailableJurisdictions = ConcurrentHashMap.newKeySet();
@@ -47,6 +49,14 @@ final class FinalVerifier {
 
     void verifyRecords() throws IOException, InterruptedException {
         CustomerSweep.visitCustomers(customers, "verified", progress, this::verifyCustomer);
+        if (transferSum.get() != 0 && unavailableJurisdictions.isEmpty()) {
+            context.violations()
+                    .addResult(
+                            0,
+                            new Violation(
+                                    Violation.Kind.WRONG_BALANCE,
+                                    "the sum of all customers' transfers is " + transferSum + ", not 0"));
+        }
     }
 
     BenchReport.ByteSearch searchFiles(ContentGenerator contents, List<LocalNode> nodes)
@@ -92,6 +102,7 @@ final class FinalVerifier {
                 next = page.nextQuery();
             }
             check.finishCheck();
+            transferSum.addAndGet(check.sumTransfers());
         } catch (DomicileException error) {
             if (error.isRetryable()) {
                 unavailableJurisdictions.add(jurisdiction);

@@ -69,12 +69,15 @@ final class Population {
         return customers;
     }
 
+    List<Customer> listCohort(String cohort) {
+        CohortShare share = Objects.requireNonNull(cohortShares.get(cohort));
+        return customers.subList(share.firstIndex(), share.firstIndex() + share.ranks().length);
+    }
+
     /** Returns the customers of a cohort that one worker owns, weighted by a Zipf law over the whole cohort. */
     Slice createSlice(String cohort, double zipf, Predicate<Customer> isOwned) {
         CohortShare share = Objects.requireNonNull(cohortShares.get(cohort));
-        List<Customer> owned = customers.subList(share.firstIndex(), share.firstIndex() + share.ranks().length).stream()
-                .filter(isOwned)
-                .toList();
+        List<Customer> owned = listCohort(cohort).stream().filter(isOwned).toList();
         WeightedSampler sampler = WeightedSampler.create(
                 owned, customer -> Math.pow(share.ranks()[customer.getIndex() - share.firstIndex()], -zipf));
         double cohortWeight = IntStream.rangeClosed(1, share.cohortSize())

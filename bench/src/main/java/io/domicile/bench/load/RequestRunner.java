@@ -3,6 +3,7 @@ package io.domicile.bench.load;
 import io.domicile.bench.check.CheckedRequest;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.Residence;
+import io.domicile.bench.check.TransferRequest;
 import io.domicile.bench.check.Violation;
 import io.domicile.bench.report.RequestPath;
 import io.domicile.bench.report.RequestStatistics;
@@ -308,6 +309,11 @@ final class RequestRunner {
             } else if (!residence.hasChangedSince(changeStamp)
                     && !faults.regionLosses().overlapsSpan(jurisdictionMask, scheduledNanos, receivedNanos)) {
                 long floorNanos = regions.computeFloorNanos(clientRegion, homeRegion, trace, isWrite);
+                if (request instanceof TransferRequest transfer
+                        && transfer.getPayeeTrace() instanceof RequestTrace payeeTrace) {
+                    floorNanos += regions.computeFloorNanos(
+                            clientRegion, getHomeRegion(transfer.getPayee()), payeeTrace, true);
+                }
                 long excessNanos = latencyNanos - refusalNanos - floorNanos;
                 statistics.recordExcess(isWrite, excessNanos);
                 statistics.countPath(

@@ -7,14 +7,20 @@ import io.domicile.bench.check.LedgerScanRequest;
 import io.domicile.bench.check.PaymentRequest;
 import io.domicile.bench.check.RecordWriteRequest;
 import io.domicile.bench.check.Residence;
+import io.domicile.bench.check.TransferRequest;
 import io.domicile.bench.workload.Cohort;
 import io.domicile.bench.workload.RequestStream;
 import io.domicile.bench.workload.RequestStream.OperationMix;
 import io.domicile.bench.workload.RequestStream.OperationType;
 import io.domicile.bench.workload.WeightedSampler;
 import io.domicile.protocol.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Draws the customer, operation and entry region of one stream's requests, for one worker. */
 final class StreamGenerator {
@@ -35,10 +41,17 @@ final class StreamGenerator {
     /** For each operation, the indexes of its record kinds. The balance is negative. */
     private final int[][] recordKinds;
 
+    /** For each operation, the payees of a transfer by jurisdiction. */
+    private final List<Map<Integer, List<Customer>>> payees = new ArrayList<>();
+
     StreamGenerator(
-            RunContext context, int streamIndex, Population.Slice slice, RequestRunner runner, RandomGenerator random) {
+            RunContext context,
+            int streamIndex,
+            Worker.Assignment assignment,
+            RequestRunner runner,
+            RandomGenerator random) {
         this.streamIndex = streamIndex;
-        this.slice = slice;
+        slice = assignment.slices().get(streamIndex);
         this.runner = runner;
         this.random = random;
         stream = context.workload().streams().get(streamIndex);
@@ -57,6 +70,12 @@ final class StreamGenerator {
                         .mapToInt(cohort::findRecordKind)
                         .toArray())
                 .toArray(int[][]::new);
+        for (OperationMix operation : operations) {
+            payees.add(
+                    operation.payees() == null
+                            ? Map.of()
+                            : groupPayees(assignment.population().listCohort(operation.payees())));
+        }
     }
 
     /** Returns an index below {@code count} other than {@code excluded}. */
@@ -104,6 +123,11 @@ final class StreamGenerator {
                 case GET -> new GetRequest(customer, slots);
                 case SCAN_LEDGER -> new LedgerScanRequest(customer, operation.count());
                 case PAYMENT -> new PaymentRequest(customer);
+                case TRANSFER ->
+                    new TransferRequest(
+                            customer,
+                            samplePayee(customer, operationIndex),
+                            1 + random.nextInt(TransferRequest.MAX_AMOUNT));
                 case PUT -> new RecordWriteRequest(customer, slots[0], false, false);
                 case CONDITIONAL_PUT -> new RecordWriteRequest(customer, slots[0], false, true);
                 case CONDITIONAL_DELETE -> new RecordWriteRequest(customer, slots[0], true, true);
@@ -117,12 +141,34 @@ final class StreamGenerator {
         int[] slots = switch (operation.type()) {
             case GET -> new int[operation.count()];
             case PUT, CONDITIONAL_PUT, CONDITIONAL_DELETE -> new int[1];
-            case SCAN_LEDGER, PAYMENT -> NO_SLOTS;
+            case SCAN_LEDGER, PAYMENT, TRANSFER -> NO_SLOTS;
         };
         for (int index = 0; index < slots.length; index++) {
             slots[index] = sampleSlot(customer, recordKinds[operationIndex]);
         }
         return slots;
+    }
+
+    private Map<Integer, List<Customer>> groupPayees(List<Customer> cohort) {
+        Map<Integer, List<Customer>> byJurisdiction =
+                cohort.stream().collect(Collectors.groupingBy(Customer::getIssuer));
+        for (Customer payer : customers) {
+            if (byJurisdiction.getOrDefault(payer.getIssuer(), List.of()).stream()
+                    .allMatch(payer::equals)) {
+                throw new IllegalArgumentException(
+                        "stream '" + stream.name()
+                                + "' has a payer without a payee in its jurisdiction and its generator; enlarge the cohort of the payees");
+            }
+        }
+        return byJurisdiction;
+    }
+
+    private Customer samplePayee(Customer payer, int operationIndex) {
+        List<Customer> candidates =
+                Objects.requireNonNull(payees.get(operationIndex).get(payer.getIssuer()));
+        int index = random.nextInt(candidates.size());
+        return candidates.get(
+                candidates.get(index).equals(payer) ? sampleOther(random, index, candidates.size()) : index);
     }
 
     private int sampleSlot(Customer customer, int[] kinds) {

@@ -67,7 +67,7 @@ final class Worker {
     private volatile boolean isStopped;
 
     /** One worker's customers: a slice per stream, then the slice for placement changes if the workload has any. */
-    record Assignment(List<Population.Slice> slices) {
+    record Assignment(List<Population.Slice> slices, Population population) {
         static Assignment create(Workload workload, Population population, Predicate<Customer> isOwned) {
             List<Population.Slice> slices = new ArrayList<>();
             for (RequestStream stream : workload.streams()) {
@@ -77,7 +77,7 @@ final class Worker {
             if (placement != null) {
                 slices.add(population.createSlice(placement.cohort(), 0, isOwned));
             }
-            return new Assignment(slices);
+            return new Assignment(slices, population);
         }
     }
 
@@ -114,8 +114,7 @@ final class Worker {
         runner = new RequestRunner(context, tasks, recorder, outstandingLimit);
         placements = new PlacementDriver(context, tasks, runner, moveSampler, random);
         IntStream.range(0, workload.streams().size())
-                .forEach(index -> streams.add(
-                        new StreamGenerator(context, index, assignment.slices().get(index), runner, random)));
+                .forEach(index -> streams.add(new StreamGenerator(context, index, assignment, runner, random)));
         batcher = new RequestBatcher(thread, exchange, streams, clock, recorder);
         streamSampler = WeightedSampler.create(streams, StreamGenerator::getWeight);
         idleLoopCount = (int) Math.round(workload.concurrency() * share);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.domicile.protocol.Limits;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests to the customers of one cohort.
@@ -47,6 +48,8 @@ public record RequestStream(
         SCAN_LEDGER,
         @JsonProperty("payment")
         PAYMENT,
+        @JsonProperty("transfer")
+        TRANSFER,
         @JsonProperty("put")
         PUT,
         @JsonProperty("conditional_put")
@@ -60,14 +63,24 @@ public record RequestStream(
      *
      * @param records the record kinds from which the operation draws uniformly
      * @param count the number of records that a get or a scan reads
+     * @param payees the cohort from which a transfer draws its payee uniformly
      */
-    public record OperationMix(OperationType type, double weight, List<String> records, int count) {
+    public record OperationMix(
+            OperationType type,
+            double weight,
+            List<String> records,
+            int count,
+            @Nullable String payees) {
         public OperationMix {
             Validation.requirePresent("type", type);
             Validation.requireWeight("weight", weight);
-            if (type == OperationType.SCAN_LEDGER || type == OperationType.PAYMENT) {
+            Validation.require(
+                    (type == OperationType.TRANSFER) == (payees != null),
+                    "a transfer, and only a transfer, needs payees");
+            if (type == OperationType.SCAN_LEDGER || type == OperationType.PAYMENT || type == OperationType.TRANSFER) {
                 records = Validation.copyOrEmpty(records);
-                Validation.require(records.isEmpty(), "records does not apply to scan_ledger and payment");
+                Validation.require(
+                        records.isEmpty(), "records does not apply to scan_ledger and payment, nor to transfer");
             } else {
                 records = Validation.copyNonEmpty("records", records);
             }

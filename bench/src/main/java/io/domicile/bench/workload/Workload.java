@@ -80,6 +80,11 @@ public record Workload(
         Validation.require(cohorts.stream().anyMatch(cohort -> cohort.weight() > 0), "no cohort has a weight");
         for (RequestStream stream : streams) {
             stream.requireRecords(findCohort(cohorts, stream.cohort()));
+            for (RequestStream.OperationMix operation : stream.operations()) {
+                if (operation.payees() != null) {
+                    requireTransferCohorts(stream, findCohort(cohorts, operation.payees()), placement);
+                }
+            }
         }
         Validation.require(
                 placement == null || findCohort(cohorts, placement.cohort()).ledger() != null,
@@ -192,5 +197,15 @@ public record Workload(
                 .filter(cohort -> cohort.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no cohort is named '" + name + "'"));
+    }
+
+    private static void requireTransferCohorts(
+            RequestStream stream, Cohort payees, @Nullable PlacementRates placement) {
+        Validation.require(payees.ledger() != null, "the payees of stream '" + stream.name() + "' need a ledger");
+        Validation.require(
+                placement == null
+                        || placement.movesPerSecond() == 0
+                        || !List.of(stream.cohort(), payees.name()).contains(placement.cohort()),
+                "a transfer stays in one jurisdiction, so the customers of stream '" + stream.name() + "' cannot move");
     }
 }

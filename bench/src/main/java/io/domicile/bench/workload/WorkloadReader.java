@@ -26,6 +26,7 @@ public final class WorkloadReader {
             "kv",
             "bank-moves",
             "merchant",
+            "transfers",
             "second-failure",
             "large-catch-up",
             "large-move",

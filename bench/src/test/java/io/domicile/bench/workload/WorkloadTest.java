@@ -186,8 +186,8 @@ class WorkloadTest {
         assertThat(kv.streams()).singleElement().extracting(RequestStream::zipf).isEqualTo(0.99);
         assertThat(kv.streams().getFirst().operations())
                 .containsExactly(
-                        new RequestStream.OperationMix(RequestStream.OperationType.GET, 5, List.of("value"), 1),
-                        new RequestStream.OperationMix(RequestStream.OperationType.PUT, 1, List.of("value"), 1));
+                        new RequestStream.OperationMix(RequestStream.OperationType.GET, 5, List.of("value"), 1, null),
+                        new RequestStream.OperationMix(RequestStream.OperationType.PUT, 1, List.of("value"), 1, null));
     }
 
     @Test

@@ -13,6 +13,9 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
 import io.domicile.client.Move;
+import io.domicile.client.Operation;
+import io.domicile.client.Part;
+import io.domicile.client.RequestOptions;
 import io.domicile.protocol.Role;
 import io.domicile.server.pki.InvalidReceiptException;
 import io.domicile.server.pki.PemFiles;
@@ -29,6 +32,8 @@ import java.util.function.UnaryOperator;
 /** The steps of the demonstration, on a new local cluster. One customer keeps paying while it goes through them. */
 final class DemoScenario {
     private static final String CUSTOMER = "eu:alice";
+    private static final String MERCHANT = "eu:shop";
+    private static final String WALLET_KEY = "wallet";
     private static final int CUSTOMERS_PER_CPU = 250;
     private static final double RATE_PER_CPU = 250;
     private static final double TRAFFIC_SECONDS = 10;
@@ -47,7 +52,7 @@ final class DemoScenario {
     }
 
     DemoReport runSteps() throws IOException, InterruptedException {
-        progress.accept("1/6 Starting nine nodes in eu, us and br, with emulated round trips of 4 to 150 ms");
+        progress.accept("1/7 Starting nine nodes in eu, us and br, with emulated round trips of 4 to 150 ms");
         cluster.start();
         BenchReport traffic = runBankTraffic();
         try (Router router =
@@ -56,6 +61,7 @@ final class DemoScenario {
             // An application in br runs before the customer arrives, so its start-up is no part of the stall.
             router.getClient("br");
             eu.createCustomer(CUSTOMER, "eu-2");
+            payMerchant(eu);
             try (PaymentTraffic payments = new PaymentTraffic(router, CUSTOMER, marker)) {
                 payments.measureMaxLatencyMillis();
                 long rehomeStallMillis = rehomeCustomer(eu, payments);
@@ -81,7 +87,7 @@ final class DemoScenario {
 
     private BenchReport runBankTraffic() throws IOException, InterruptedException {
         int customerCount = CUSTOMERS_PER_CPU * cpuCount;
-        progress.accept("2/6 Running bank traffic for " + customerCount + " customers, checking every answer");
+        progress.accept("2/7 Running bank traffic for " + customerCount + " customers, checking every answer");
         BenchReport report = Bench.run(
                 new DirectoryBenchCluster(cluster.getDirectory(), cluster, false),
                 new BenchOptions("bank-steady", customerCount, RATE_PER_CPU * cpuCount, TRAFFIC_SECONDS),
@@ -92,15 +98,31 @@ final class DemoScenario {
         return report;
     }
 
+    private void payMerchant(BlockingClient eu) {
+        progress.accept("3/7 Paying 30 from " + CUSTOMER + " in eu-2 to " + MERCHANT
+                + " in eu-3 in one transaction, sent twice");
+        eu.createCustomer(MERCHANT, "eu-3");
+        eu.transact(CUSTOMER, List.of(Operation.add(WALLET_KEY, 100)));
+        List<Part> payment = List.of(
+                Part.of(CUSTOMER, Operation.add(WALLET_KEY, -30, 0)), Part.of(MERCHANT, Operation.add(WALLET_KEY, 30)));
+        for (int count = 0; count < 2; count++) {
+            eu.transactAcross(payment, RequestOptions.withIdempotencyKey("purchase"));
+        }
+        addCheck(
+                "the payment between two customers changed both wallets, once",
+                eu.get(CUSTOMER, WALLET_KEY).value().parseLong() == 70
+                        && eu.get(MERCHANT, WALLET_KEY).value().parseLong() == 30);
+    }
+
     private long rehomeCustomer(BlockingClient eu, PaymentTraffic payments) {
-        progress.accept("3/6 Re-homing customer " + CUSTOMER + " from eu-2 to eu-1 while payments continue");
+        progress.accept("4/7 Re-homing customer " + CUSTOMER + " from eu-2 to eu-1 while payments continue");
         eu.rehome(CUSTOMER, "eu-1");
         addCheck("the re-home made eu-1 the home", eu.locate(CUSTOMER).home().equals("eu-1"));
         return payments.measureMaxLatencyMillis();
     }
 
     private long killHomeRegion(PaymentTraffic payments) throws IOException {
-        progress.accept("4/6 Killing region eu-1, the customer's home");
+        progress.accept("5/7 Killing region eu-1, the customer's home");
         cluster.kill("eu-1");
         long stallMillis = payments.measureMaxLatencyMillis();
         reportDetail("payments continued after " + stallMillis + " ms; restarting eu-1");
@@ -112,14 +134,14 @@ final class DemoScenario {
     }
 
     private long moveCustomer(BlockingClient eu) throws IOException {
-        progress.accept("5/6 Moving the customer to br-1 and erasing it from eu");
+        progress.accept("6/7 Moving the customer to br-1 and erasing it from eu");
         addCheck("before the move, the customer's bytes were in the files of eu", isMarkerStoredIn("eu"));
         long startNanos = System.nanoTime();
         Move move = MoveWaiter.waitUntilFinished(
                 eu::getMove, eu.startMove(CUSTOMER, "br-1"), MOVE_TIMEOUT, this::reportDetail);
         long doneMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
 
-        progress.accept("6/6 Checking the result");
+        progress.accept("7/7 Checking the result");
         addCheck("after the move, no file of eu or us holds them", !isMarkerStoredIn("eu") && !isMarkerStoredIn("us"));
         addCheck("the erasure receipt is signed by every disk that held them", hasValidReceipt(move));
         addCheck("eu answers wrong_jurisdiction", isRefusedAsAbroad(eu));

@@ -7,6 +7,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Move;
 import io.domicile.client.Operation;
+import io.domicile.client.Part;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
@@ -22,8 +23,10 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.testing.history.PartCalls;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Runs requests in the history checker's representation through the public client API. */
 final class ClientAdapter {
@@ -52,13 +55,43 @@ final class ClientAdapter {
                 default -> throw new IllegalArgumentException("unsupported command " + request.getCommandCase());
             };
         } catch (DomicileException e) {
-            Failure.Builder failure = Failure.newBuilder()
-                    .setCode(FailureCode.valueOf("FAILURE_CODE_" + e.getCode().name()))
-                    .setDetail(e.getDetail());
-            e.getOperationIndex().ifPresent(failure::setOperationIndex);
-            e.getHintJurisdiction().ifPresent(failure::setHintJurisdiction);
-            return Response.newBuilder().setFailure(failure).build();
+            return Response.newBuilder().setFailure(convertFailure(e)).build();
         }
+    }
+
+    /** Returns the response of each part, as {@link PartCalls} defines it. */
+    static List<Response> executeParts(DomicileClient client, List<String> customerIds, List<Request> requests) {
+        List<Part> parts = IntStream.range(0, requests.size())
+                .mapToObj(index -> new Part(customerIds.get(index), convertOperations(requests.get(index))))
+                .toList();
+        try {
+            var results = client
+                    .asBlocking()
+                    .transactAcross(
+                            parts,
+                            new RequestOptions(Contents.wrap(requests.getFirst().getIdempotencyKey()), false))
+                    .parts()
+                    .stream()
+                    .map(result -> convertResult(result).getTransaction())
+                    .toList();
+            return IntStream.range(0, parts.size())
+                    .mapToObj(index -> PartCalls.createResponse(index, results, null))
+                    .toList();
+        } catch (DomicileException e) {
+            return IntStream.range(0, parts.size())
+                    .mapToObj(index -> PartCalls.createResponse(index, List.of(), convertFailure(e)))
+                    .toList();
+        }
+    }
+
+    private static Failure convertFailure(DomicileException error) {
+        Failure.Builder failure = Failure.newBuilder()
+                .setCode(FailureCode.valueOf("FAILURE_CODE_" + error.getCode().name()))
+                .setDetail(error.getDetail());
+        error.getOperationIndex().ifPresent(failure::setOperationIndex);
+        error.getPartIndex().ifPresent(failure::setPartIndex);
+        error.getHintJurisdiction().ifPresent(failure::setHintJurisdiction);
+        return failure.build();
     }
 
     private static String getRegionName(DomicileClient client, int regionIndex) {

@@ -85,6 +85,8 @@ final class FaultTest {
         // Its own stream leaves the draws of the faults and of the other requests unchanged.
         TransferWorkload transfers = new TransferWorkload(clients, log, new SplittableRandom(~settings.seed()));
         transfers.startTransfers();
+        PartWorkload parts = new PartWorkload(clients, log);
+        parts.startWorkers(new SplittableRandom(Long.reverse(settings.seed())));
 
         Path backupDirectory = settings.directory().resolve("backups");
         List<NodeSupervisor> supervisors = clients.listJurisdictions().stream()
@@ -100,6 +102,7 @@ final class FaultTest {
         log.printEvent("all faults are healed; waiting for the moves to finish");
         Map<Integer, String> residences = workload.finishCustomers(RECOVERY_TIMEOUT);
         transfers.finishTransfers(RECOVERY_TIMEOUT);
+        parts.finishWorkers(RECOVERY_TIMEOUT);
         for (NodeSupervisor supervisor : supervisors) {
             supervisor.waitForRecovery(RECOVERY_TIMEOUT);
         }

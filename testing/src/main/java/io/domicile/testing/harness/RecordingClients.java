@@ -8,7 +8,9 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.testing.history.Call;
+import io.domicile.testing.history.PartCalls;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -113,13 +115,45 @@ final class RecordingClients implements AutoCloseable {
     /** Calls from a random region of {@code jurisdiction}, whose name becomes the call's client. */
     Response executeRequest(String jurisdiction, TestCustomer customer, Request request, RandomGenerator random)
             throws InterruptedException {
+        return executeRequest(jurisdiction, customer.getId().intern(), request, random);
+    }
+
+    /** Runs one transaction across {@code customerIds}, and returns its results, of which a failure has none. */
+    List<TransactionResult> executeParts(
+            String jurisdiction, List<String> customerIds, List<Request> parts, RandomGenerator random) {
+        String region = chooseRegion(jurisdiction, random);
+        long invokeNanos = System.nanoTime();
+        List<Response> responses = ClientAdapter.executeParts(getClients(region).app(), customerIds, parts);
+        long completeNanos = System.nanoTime();
+        synchronized (history) {
+            int id = history.size();
+            List<Request> requests = PartCalls.markRequests(id, parts);
+            for (int index = 0; index < parts.size(); index++) {
+                history.add(new Call(
+                        id,
+                        region,
+                        customerIds.get(index),
+                        invokeNanos,
+                        completeNanos,
+                        requests.get(index),
+                        responses.get(index)));
+            }
+        }
+        return responses.stream()
+                .filter(Response::hasTransaction)
+                .map(Response::getTransaction)
+                .toList();
+    }
+
+    Response executeRequest(String jurisdiction, String customerId, Request request, RandomGenerator random)
+            throws InterruptedException {
         while (true) {
             RegionClients clients =
                     getClients(listInitialRegions(jurisdiction).get(random.nextInt(Topology.REGION_COUNT)));
             // Only the variant with a timeout yields to a waiting writer.
             if (clients.lock().readLock().tryLock(0, TimeUnit.SECONDS)) {
                 try {
-                    return recordCall(clients, customer, request, random);
+                    return recordCall(clients, customerId, request, random);
                 } finally {
                     clients.lock().readLock().unlock();
                 }
@@ -127,10 +161,10 @@ final class RecordingClients implements AutoCloseable {
         }
     }
 
-    private Response recordCall(RegionClients clients, TestCustomer customer, Request request, RandomGenerator random) {
+    private Response recordCall(RegionClients clients, String customerId, Request request, RandomGenerator random) {
         String region = clients.name();
         DomicileClient client = request.hasStartMove() ? clients.admin() : clients.app();
-        String customerId = customer.getId().intern();
+
         boolean usesHttp = HttpCaller.supportsRequest(request) && random.nextInt(100) < HTTP_PERCENT;
         long invokeNanos = System.nanoTime();
         Response response = usesHttp

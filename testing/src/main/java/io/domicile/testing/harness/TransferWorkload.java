@@ -91,22 +91,21 @@ final class TransferWorkload {
         tasks.joinAll(timeout);
     }
 
-    /** Abandons half of the transfers after the debit or the credit, as a crash of the application would. */
+    /** Abandons half of the transfers after the debit, as a crash of the application would. */
     private void runTransfers(String workerName, SplittableRandom random) throws InterruptedException {
         for (int index = 0; !isStopping; index++) {
+            int payerIndex = random.nextInt(customerIds.size());
             Transfer transfer = new Transfer(
                     workerName + "-" + index,
-                    customerIds.get(random.nextInt(customerIds.size())),
-                    customerIds.get(random.nextInt(customerIds.size())),
+                    customerIds.get(payerIndex),
+                    customerIds.get((payerIndex + random.nextInt(1, customerIds.size())) % customerIds.size()),
                     random.nextLong(1, MAX_AMOUNT));
             boolean accepted = index % 4 < 2 ? service.debitPayer(transfer) : service.runTransfer(transfer);
-            if (index % 4 == 1 && accepted) {
-                service.creditPayee(transfer);
-            } else if (index % 4 == 2 && service.runTransfer(transfer) != accepted) {
+            if (index % 4 == 2 && service.runTransfer(transfer) != accepted) {
                 log.reportViolation(Check.TRANSFER, "the repeat of transfer " + transfer.id() + " had another result");
             } else if (index % 4 == 3) {
                 // Races with the other workers.
-                service.recoverOutbox(transfer.payer());
+                service.relayOutboxes();
             }
             if (accepted) {
                 expectedBalances.merge(transfer.payer(), -transfer.amount(), Long::sum);
@@ -142,11 +141,9 @@ final class TransferWorkload {
     }
 
     private void checkBalances() throws InterruptedException {
-        for (String customerId : customerIds) {
-            service.recoverOutbox(customerId);
-            if (service.recoverOutbox(customerId) != 0) {
-                log.reportViolation(Check.TRANSFER, "a recovery left transfers in the outbox of " + customerId);
-            }
+        service.relayOutboxes();
+        if (service.relayOutboxes() != 0) {
+            log.reportViolation(Check.TRANSFER, "a relay left transfers in an outbox");
         }
         for (String customerId : customerIds) {
             long expected = Objects.requireNonNull(expectedBalances.get(customerId));

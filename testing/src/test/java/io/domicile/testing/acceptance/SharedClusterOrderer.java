@@ -17,6 +17,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             BenchIT.class,
             SeveralGeneratorsIT.class,
             TransferIT.class,
+            TransactionsIT.class,
             EmbeddedClientIT.class,
             OutageIT.class,
             MembershipIT.class,

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs {@code examples/transfer} against a cluster without faults. The fault harness runs it with them. */
@@ -62,8 +64,8 @@ class TransferIT {
         assertThat(service.runTransfer(declined)).as("after a deposit").isFalse();
         assertThatThrownBy(() -> service.runTransfer(new Transfer("accepted", "us:payee", "eu:sender", 1)))
                 .hasMessageContaining("another payee or amount");
-        assertThatThrownBy(() -> service.runTransfer(new Transfer("unknown", "eu:sender", "us:nobody", 1)))
-                .hasMessageContaining("customer_not_found");
+        assertThat(service.runTransfer(new Transfer("unknown", "eu:sender", "us:nobody", 1)))
+                .isFalse();
 
         assertThat(readBalance("eu:sender")).isEqualTo(INITIAL_BALANCE + 500);
         assertThat(readBalance("us:payee")).isEqualTo(INITIAL_BALANCE - 500);
@@ -78,63 +80,72 @@ class TransferIT {
     }
 
     @Test
-    void completesTransfersBehindAnErasedPayee() throws InterruptedException {
-        for (String name : List.of("outbox-payer", "outbox-erased", "outbox-payee")) {
-            openAccount("eu:" + name);
-        }
-        service.debitPayer(new Transfer("1", "eu:outbox-payer", "eu:outbox-erased", 10));
-        service.debitPayer(new Transfer("2", "eu:outbox-payer", "eu:outbox-payee", 20));
-        CLUSTER.runCommand("customer", "erase", "eu:outbox-erased", "--wait").requireSuccess();
+    void paysInsideAJurisdictionWithoutAnOutbox() throws InterruptedException {
+        openAccount("eu:direct-payer");
+        openAccount("eu:direct-payee");
 
-        assertThatThrownBy(() -> service.recoverOutbox("eu:outbox-payer")).hasMessageContaining("customer_not_found");
+        assertThat(service.debitPayer(new Transfer("main", "eu:direct-payer", "eu:direct-payee", 5)))
+                .isTrue();
 
-        assertThat(readBalance("eu:outbox-payee")).isEqualTo(INITIAL_BALANCE + 20);
-        runMain("eu:outbox-payer", "eu:outbox-payee", 5).requireSuccess();
-        assertThat(readBalance("eu:outbox-payee")).isEqualTo(INITIAL_BALANCE + 25);
+        assertThat(readBalance("eu:direct-payee")).isEqualTo(INITIAL_BALANCE + 5);
+        new Curl(CLUSTER, "eu-1", "admin").moveCustomer("eu:direct-payee", "us-1");
+        runMain("eu:direct-payer", "eu:direct-payee", 5).requireSuccess();
+        assertThat(readBalance("eu:direct-payer")).isEqualTo(INITIAL_BALANCE - 5);
+        assertThat(readBalance("eu:direct-payee")).isEqualTo(INITIAL_BALANCE + 5);
     }
 
     @Test
-    void completesOpenTransferBeforeItErasesThePayer() throws InterruptedException {
+    void refundsAnErasedPayeeAndCompletesTheOtherTransfers() throws InterruptedException {
+        for (String id : List.of("eu:outbox-payer", "us:outbox-erased", "us:outbox-payee")) {
+            openAccount(id);
+        }
+        Transfer credited = new Transfer("0", "eu:outbox-payer", "us:outbox-erased", 5);
+        service.runTransfer(credited);
+        service.debitPayer(new Transfer("1", "eu:outbox-payer", "us:outbox-erased", 10));
+        service.debitPayer(new Transfer("2", "eu:outbox-payer", "us:outbox-payee", 20));
+        CLUSTER.runCommand("customer", "erase", "us:outbox-erased", "--wait").requireSuccess();
+
+        assertThat(service.relayOutboxes()).isEqualTo(2);
+
+        assertThat(service.runTransfer(credited))
+                .as("a repeat after the erasure")
+                .isTrue();
+        assertThat(readBalance("us:outbox-payee")).isEqualTo(INITIAL_BALANCE + 20);
+        assertThat(readBalance("eu:outbox-payer")).isEqualTo(INITIAL_BALANCE - 25);
+        assertThat(service.relayOutboxes()).isZero();
+    }
+
+    @Test
+    void completesOpenTransferAfterThePayerIsErased() throws InterruptedException {
         openAccount("eu:closing");
-        openAccount("eu:heir");
+        openAccount("br:heir");
         assertThat(runMain("--close", "eu:closing").stderr()).contains("the balance is not 0");
-        assertThat(service.debitPayer(new Transfer("1", "eu:closing", "eu:heir", INITIAL_BALANCE)))
+        assertThat(service.debitPayer(new Transfer("1", "eu:closing", "br:heir", INITIAL_BALANCE)))
                 .isTrue();
 
         runMain("--close", "eu:closing").requireSuccess();
-
-        assertThat(readBalance("eu:heir")).isEqualTo(2 * INITIAL_BALANCE);
         assertThatThrownBy(() -> readBalance("eu:closing")).hasMessageContaining("customer_not_found");
+
+        assertThat(service.relayOutboxes()).isOne();
+        assertThat(readBalance("br:heir")).isEqualTo(2 * INITIAL_BALANCE);
     }
 
-    @Test
-    void keepsPayerWhoseOpenTransferCannotBeCredited() throws InterruptedException {
-        for (String name : List.of("blocked", "blocking", "late-payer")) {
-            openAccount("eu:" + name);
-        }
-        router.sendRequest("eu:blocking", client -> client.put("eu:blocking", BALANCE_KEY, Contents.ofUtf8("text")));
-        service.debitPayer(new Transfer("1", "eu:blocked", "eu:blocking", INITIAL_BALANCE));
+    @ParameterizedTest
+    @ValueSource(strings = {"eu", "us"})
+    void payerKeepsTheAmountIfTheCreditFails(String jurisdiction) throws InterruptedException {
+        String payer = "eu:debited-" + jurisdiction;
+        String payee = jurisdiction + ":malformed";
+        openAccount(payer);
+        openAccount(payee);
+        router.sendRequest(payee, client -> client.put(payee, BALANCE_KEY, Contents.ofUtf8("100\n")));
 
-        assertThat(runMain("--close", "eu:blocked").exitCode()).isEqualTo(2);
+        assertThat(runMain(payer, payee, 250).exitCode()).isOne();
 
-        assertThatThrownBy(() -> service.runTransfer(new Transfer("1", "eu:late-payer", "eu:blocked", 5)))
-                .hasMessageContaining("the payee is closed");
-        assertThat(readBalance("eu:blocked")).isZero();
-        router.sendRequest("eu:blocking", client -> client.put("eu:blocking", BALANCE_KEY, Contents.ofUtf8("0")));
-        runMain("--close", "eu:blocked").requireSuccess();
-        assertThat(readBalance("eu:blocking")).isEqualTo(INITIAL_BALANCE);
-    }
-
-    @Test
-    void doesNotReportFailedCreditAsDeclined() throws InterruptedException {
-        openAccount("eu:debited");
-        openAccount("eu:malformed");
-        router.sendRequest("eu:malformed", client -> client.put("eu:malformed", BALANCE_KEY, Contents.ofUtf8("100\n")));
-
-        CommandResult result = runMain("eu:debited", "eu:malformed", 250);
-
-        assertThat(result.stderr()).contains("the amount stays in the outbox");
-        assertThat(result.exitCode()).isEqualTo(2);
+        router.sendRequest(payee, client -> client.put(payee, BALANCE_KEY, Contents.ofUtf8("0")));
+        assertThat(service.runTransfer(new Transfer("main", payer, payee, 250)))
+                .as("after a repair")
+                .isFalse();
+        assertThat(List.of(readBalance(payer), readBalance(payee))).containsExactly(INITIAL_BALANCE, 0L);
     }
 
     @Test
@@ -164,8 +175,11 @@ class TransferIT {
                 "-jar",
                 System.getProperty("domicile.home") + "/examples/transfer/target/transfer.jar"));
         command.addAll(List.of(arguments));
-        command.add(CLUSTER.getCredentialFile("eu-1", "app", "ca").getParent().toString());
-        command.add(CLUSTER.getNodeField("eu-1", "endpoint"));
+        for (String region : List.of("eu-1", "us-1", "br-1")) {
+            command.add(
+                    CLUSTER.getCredentialFile(region, "app", "ca").getParent().toString());
+            command.add(CLUSTER.getNodeField(region, "endpoint"));
+        }
         return CommandResult.runCommand(command);
     }
 

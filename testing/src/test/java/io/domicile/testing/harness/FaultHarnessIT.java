@@ -39,6 +39,7 @@ class FaultHarnessIT {
                         "audited_nodes",
                         "moves_done",
                         "transfers_accepted",
+                        "transactions_across_committed",
                         "transfer_moves_done",
                         "markers_received_domestically",
                         "markers_received_across_borders");

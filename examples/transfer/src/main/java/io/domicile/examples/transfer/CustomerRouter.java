@@ -1,9 +1,13 @@
 package io.domicile.examples.transfer;
 
 import io.domicile.client.BlockingClient;
+import io.domicile.client.Condition;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.RequestOptions;
+import io.domicile.protocol.Topology;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +27,7 @@ public final class CustomerRouter {
 
     private final Map<String, BlockingClient> clientsByJurisdiction;
     private final String defaultJurisdiction;
+    private final List<String> jurisdictions;
     private final Duration timeout;
 
     /** Creates a router that retries each request for {@code timeout}. {@code clients} has one per jurisdiction. */
@@ -30,7 +35,30 @@ public final class CustomerRouter {
         this.clientsByJurisdiction =
                 clients.stream().collect(Collectors.toMap(DomicileClient::getJurisdiction, DomicileClient::asBlocking));
         this.defaultJurisdiction = clients.get(0).getJurisdiction();
+        jurisdictions = clients.get(0).getTopology().jurisdictions().stream()
+                .map(Topology.Jurisdiction::name)
+                .toList();
         this.timeout = timeout;
+    }
+
+    /** Lists all jurisdictions of the deployment, also those without a client here. */
+    List<String> listJurisdictions() {
+        return jurisdictions;
+    }
+
+    /** Writes a record unless it exists, and returns its value. */
+    Contents putIfAbsent(String customerId, String key, Contents value) throws InterruptedException {
+        try {
+            sendRequest(
+                    customerId,
+                    client -> client.put(customerId, key, value, Condition.IF_ABSENT, RequestOptions.DEFAULT));
+            return value;
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.CONDITION_FAILED) {
+                throw e;
+            }
+        }
+        return sendRequest(customerId, client -> client.get(customerId, key)).value();
     }
 
     /** Returns the result of {@code request}, which must be idempotent because it is repeated after unknown outcomes. */

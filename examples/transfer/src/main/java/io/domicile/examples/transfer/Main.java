@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Completes the payer's interrupted transfers and then runs one transfer, or closes an account. */
+/** Completes all interrupted transfers and then runs one transfer, or closes an account. */
 public final class Main {
     private static final String USAGE = """
             usage: java -jar transfer.jar ID PAYER PAYEE AMOUNT (CREDENTIAL_DIRECTORY HOST:PORT[,HOST:PORT...])...
@@ -52,12 +52,13 @@ public final class Main {
 
     private static boolean runTransfer(TransferService service, Transfer transfer) throws InterruptedException {
         try {
-            System.out.println("Interrupted transfers completed: " + service.recoverOutbox(transfer.payer()));
-        } catch (DomicileException | IllegalStateException e) {
-            System.err.println("warning: the payer's outbox may still hold an earlier transfer: " + e.getMessage());
+            System.out.println("Interrupted transfers completed: " + service.relayOutboxes());
+        } catch (DomicileException e) {
+            System.err.println("warning: an outbox may still hold an earlier transfer: " + e.getMessage());
         }
         boolean accepted = service.runTransfer(transfer);
-        System.out.println(accepted ? "Transferred." : "Declined: the balance is too low.");
+        System.out.println(
+                accepted ? "Transferred." : "Declined: the balance is too low, or an account is closed or missing.");
         return accepted;
     }
 

@@ -1,0 +1,152 @@
+package io.domicile.examples.transfer;
+
+import static io.domicile.examples.transfer.TransferService.BALANCE_KEY;
+
+import io.domicile.client.BlockingClient;
+import io.domicile.client.Condition;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.Operation;
+import io.domicile.client.Part;
+import io.domicile.client.ScanPage;
+import io.domicile.client.ScanQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Carries money between jurisdictions through clearing customers, which never move and are never erased. So an open transfer
+ * outlasts its payer, and one scan per clearing customer finds it. Thread-safe.
+ */
+final class Clearing {
+    /** Per jurisdiction. A transfer's reference selects one, so this number must never change. */
+    private static final int CUSTOMER_COUNT = 4;
+
+    private static final String OUTBOX_PREFIX = "outbox/";
+    private static final String OUTCOME_PREFIX = "outcome/";
+    private static final Contents CREDITED = Contents.ofUtf8("credited");
+    private static final Contents REJECTED = Contents.ofUtf8("rejected");
+
+    private final CustomerRouter router;
+
+    Clearing(CustomerRouter router) {
+        this.router = router;
+    }
+
+    /** Returns the part that puts {@code transfer} and its amount into an outbox in the jurisdiction of {@code client}. */
+    static Part prepareDeposit(BlockingClient client, Transfer transfer) {
+        return Part.of(
+                createCustomer(client, transfer.getReference()),
+                Operation.put(OUTBOX_PREFIX + transfer.getReference(), transfer.encodeValue()),
+                Operation.add(BALANCE_KEY, transfer.amount()));
+    }
+
+    static Part createCredit(String customerId, String reference, Transfer transfer) {
+        return Part.of(
+                customerId,
+                Operation.put("received/" + reference, transfer.encodeValue()).withCondition(Condition.IF_ABSENT),
+                Operation.check(TransferService.CLOSED_KEY, Condition.IF_ABSENT),
+                Operation.add(BALANCE_KEY, transfer.amount()));
+    }
+
+    /** Throws {@code error}, unless a customer's state has caused it. */
+    static void requireRefusal(DomicileException error) {
+        if (error.getCode() != ErrorCode.CONDITION_FAILED && error.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
+            throw error;
+        }
+    }
+
+    /** Pays the payee of a transfer in an outbox of {@code jurisdiction}, or else refunds it and returns false. */
+    boolean settleTransfer(String jurisdiction, Transfer transfer) throws InterruptedException {
+        String reference = transfer.getReference();
+        List<Operation> completion = new ArrayList<>(List.of(Operation.delete(OUTBOX_PREFIX + reference)));
+        boolean isCredited = payOut(transfer.payee(), reference, transfer);
+        if (!isCredited && !payOut(transfer.payer(), "refund:" + reference, transfer)) {
+            completion.add(Operation.put("unclaimed/" + reference, transfer.encodeValue()));
+        }
+        String customerId = getCustomerId(jurisdiction, reference.hashCode());
+        router.sendRequest(customerId, client -> client.transact(customerId, completion));
+        return isCredited;
+    }
+
+    int relayOutboxes() throws InterruptedException {
+        int settledCount = 0;
+        for (String jurisdiction : router.listJurisdictions()) {
+            for (int index = 0; index < CUSTOMER_COUNT; index++) {
+                for (Transfer transfer : readOutbox(getCustomerId(jurisdiction, index))) {
+                    settleTransfer(jurisdiction, transfer);
+                    settledCount++;
+                }
+            }
+        }
+        return settledCount;
+    }
+
+    /** Credits the customer at most once, wherever it resides. If it returns false, no process can do so any more. */
+    private boolean payOut(String customerId, String reference, Transfer transfer) throws InterruptedException {
+        try {
+            router.sendRequest(
+                    customerId,
+                    client -> client.transactAcross(List.of(
+                            createCredit(customerId, reference, transfer),
+                            Part.of(
+                                    createCustomer(client, reference),
+                                    Operation.put(OUTCOME_PREFIX + reference, CREDITED)
+                                            .withCondition(Condition.IF_ABSENT),
+                                    Operation.add(BALANCE_KEY, -transfer.amount())))));
+            return true;
+        } catch (DomicileException e) {
+            requireRefusal(e);
+        }
+        // An earlier attempt may have succeeded, or be in progress, in any jurisdiction.
+        for (String jurisdiction : router.listJurisdictions()) {
+            String clearingId = router.sendRequest(
+                    getCustomerId(jurisdiction, reference.hashCode()),
+                    client -> createCustomer(client, jurisdiction, reference));
+            if (router.putIfAbsent(clearingId, OUTCOME_PREFIX + reference, REJECTED)
+                    .equals(CREDITED)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Transfer> readOutbox(String customerId) throws InterruptedException {
+        List<Transfer> transfers = new ArrayList<>();
+        try {
+            for (Optional<ScanQuery> next = Optional.of(ScanQuery.ofPrefix(OUTBOX_PREFIX)); next.isPresent(); ) {
+                ScanQuery query = next.get();
+                ScanPage page = router.sendRequest(customerId, client -> client.scan(customerId, query));
+                page.records()
+                        .forEach(entry -> transfers.add(Transfer.decodeValue(
+                                entry.key().decodeUtf8().substring(OUTBOX_PREFIX.length()), entry.value())));
+                next = page.nextQuery();
+            }
+        } catch (DomicileException e) {
+            requireRefusal(e);
+        }
+        return transfers;
+    }
+
+    private static String createCustomer(BlockingClient client, String reference) {
+        return createCustomer(client, client.getJurisdiction(), reference);
+    }
+
+    /** Returns the id of the clearing customer for {@code reference}. A bank would create them all in advance. */
+    private static String createCustomer(BlockingClient client, String jurisdiction, String reference) {
+        String customerId = getCustomerId(jurisdiction, reference.hashCode());
+        try {
+            client.createCustomer(customerId, client.getRegion());
+        } catch (DomicileException e) {
+            if (e.getCode() != ErrorCode.CUSTOMER_EXISTS) {
+                throw e;
+            }
+        }
+        return customerId;
+    }
+
+    private static String getCustomerId(String jurisdiction, int hash) {
+        return jurisdiction + ":clearing-" + Math.floorMod(hash, CUSTOMER_COUNT);
+    }
+}
