@@ -74,12 +74,7 @@ final class PartWorkload {
                                     .setRehome(Rehome.newBuilder().setHome(random.nextInt(Topology.REGION_COUNT)))
                                     .build(),
                             random);
-                case 1, 2 ->
-                    clients.executeRequest(
-                            jurisdiction,
-                            customerIds.getFirst(),
-                            createPart(0, ByteString.EMPTY).build(),
-                            random);
+                case 1, 2 -> readWallet(jurisdiction, customerIds.getFirst(), random);
                 case 3, 4 -> tryCheckSum(jurisdiction, customerIds, random);
                 default -> transferMoney(jurisdiction, customerIds.subList(0, random.nextInt(2, 4)), random);
             }
@@ -99,7 +94,8 @@ final class PartWorkload {
     }
 
     /** The first customer pays each of the others. */
-    private void transferMoney(String jurisdiction, List<String> customerIds, SplittableRandom random) {
+    private void transferMoney(String jurisdiction, List<String> customerIds, SplittableRandom random)
+            throws InterruptedException {
         int amount = random.nextInt(1, 100);
         ByteString name = ByteString.copyFromUtf8("ledger/" + random.nextLong());
         List<Request> parts = new ArrayList<>(
@@ -115,7 +111,15 @@ final class PartWorkload {
                     == parts.size();
             log.incrementCounter(
                     isCommitted ? "transactions_across_committed" : "transactions_across_replayed_or_failed");
+            // This read races with the resolve of the payer's intent.
+            readWallet(jurisdiction, customerIds.getFirst(), random);
         }
+    }
+
+    private void readWallet(String jurisdiction, String customerId, SplittableRandom random)
+            throws InterruptedException {
+        clients.executeRequest(
+                jurisdiction, customerId, createPart(0, ByteString.EMPTY).build(), random);
     }
 
     private boolean tryCheckSum(String jurisdiction, List<String> customerIds, SplittableRandom random) {

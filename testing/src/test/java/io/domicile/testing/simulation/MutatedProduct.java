@@ -21,7 +21,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Compiles a class with a planted bug, and loads a separate copy of the simulator that uses it. */
-final class MutatedProduct extends ClassLoader {
+public final class MutatedProduct extends ClassLoader {
     private static final List<String> RELOADED_PACKAGES = List.of(
             "io.domicile.core.",
             "io.domicile.client.",
@@ -117,6 +117,12 @@ final class MutatedProduct extends ClassLoader {
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);
         }
+    }
+
+    /** Compiles the class with one {@link PlantedBug.Edit} into {@code classDirectory}, for the class path of another process. */
+    public static void compileEdit(String className, String originalText, String replacementText, Path classDirectory)
+            throws IOException {
+        compileEdit(new PlantedBug.Edit(className, originalText, replacementText), classDirectory);
     }
 
     private static void compileEdit(PlantedBug.Edit edit, Path workDirectory) throws IOException {
