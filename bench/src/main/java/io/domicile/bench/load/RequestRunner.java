@@ -309,10 +309,9 @@ final class RequestRunner {
             } else if (!residence.hasChangedSince(changeStamp)
                     && !faults.regionLosses().overlapsSpan(jurisdictionMask, scheduledNanos, receivedNanos)) {
                 long floorNanos = regions.computeFloorNanos(clientRegion, homeRegion, trace, isWrite);
-                if (request instanceof TransferRequest transfer
-                        && transfer.getPayeeTrace() instanceof RequestTrace payeeTrace) {
+                if (request instanceof TransferRequest transfer && transfer.getPayeeTrace() != null) {
                     floorNanos += regions.computeFloorNanos(
-                            clientRegion, getHomeRegion(transfer.getPayee()), payeeTrace, true);
+                            clientRegion, getHomeRegion(transfer.getPayee()), transfer.getPayeeTrace(), true);
                 }
                 long excessNanos = latencyNanos - refusalNanos - floorNanos;
                 statistics.recordExcess(isWrite, excessNanos);
