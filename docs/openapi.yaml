@@ -252,6 +252,27 @@ paths:
         "500": {$ref: "#/components/responses/Error500"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/batch:
+    post:
+      operationId: run_batch
+      x-role: reader
+      summary: Run up to 128 independent calls concurrently. Each write needs the role app.
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/KeepHome"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+      responses:
+        "200": {$ref: "#/components/responses/Outcomes"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
   /v1/customers/{id}/rehome:
     parameters:
       - $ref: "#/components/parameters/CustomerId"
@@ -678,6 +699,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/TransactionResult"}
+    Outcomes:
+      description: Every call has ended. Any of them may have failed.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Outcomes"}
     PartResults:
       description: The transaction is committed.
       content:
@@ -873,6 +899,59 @@ components:
           description: One per part, or only the first if the result is replayed.
           items: {$ref: "#/components/schemas/TransactionResult"}
         replayed: {type: boolean, description: An earlier request with this Idempotency-Key has applied the transaction.}
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [calls]
+      properties:
+        calls:
+          type: array
+          description: Each part counts as a call, and each call may read an equal share of 1 MiB.
+          maxItems: 128
+          items: {$ref: "#/components/schemas/Call"}
+    Call:
+      type: object
+      additionalProperties: false
+      description: Has customer and operations, customer and scan, or parts.
+      properties:
+        customer: {type: string}
+        operations:
+          type: array
+          maxItems: 128
+          items: {$ref: "#/components/schemas/Operation"}
+        scan: {$ref: "#/components/schemas/Scan"}
+        parts:
+          type: array
+          maxItems: 8
+          items: {$ref: "#/components/schemas/Part"}
+        idempotency_key: {type: string, minLength: 1}
+    Scan:
+      type: object
+      additionalProperties: false
+      properties:
+        prefix: {type: string}
+        limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        reverse: {type: boolean, default: false}
+        keys_only: {type: boolean, default: false}
+        cursor: {type: string}
+    Outcomes:
+      type: object
+      required: [outcomes]
+      properties:
+        outcomes:
+          type: array
+          description: One per call, in the same order.
+          items: {$ref: "#/components/schemas/Outcome"}
+    Outcome:
+      type: object
+      description: Has status and one other field.
+      required: [status]
+      properties:
+        status: {type: integer, description: The HTTP status of the call.}
+        transaction: {$ref: "#/components/schemas/TransactionResult"}
+        scan: {$ref: "#/components/schemas/ScanPage"}
+        transaction_across: {$ref: "#/components/schemas/PartResults"}
+        error: {$ref: "#/components/schemas/Problem"}
     Operation:
       type: object
       additionalProperties: false

@@ -26,6 +26,7 @@ enum Endpoint {
     SCAN(GET, Paths.CUSTOMER + "/records"),
     TRANSACT(POST, Paths.CUSTOMER + "/transactions"),
     TRANSACT_ACROSS(POST, "/v1/transactions"),
+    RUN_BATCH(POST, "/v1/batch"),
     REHOME(POST, Paths.CUSTOMER + "/rehome"),
     START_MOVE(POST, Paths.CUSTOMER + "/moves"),
     GET_MOVE(GET, Paths.MOVE),
@@ -83,6 +84,7 @@ enum Endpoint {
                 || this == PUT_RECORD
                 || this == TRANSACT
                 || this == TRANSACT_ACROSS
+                || this == RUN_BATCH
                 || this == REHOME
                 || this == START_MOVE
                 || this == OPEN_FEED
@@ -108,7 +110,7 @@ enum Endpoint {
             case GET_CUSTOMER -> Permission.LOCATE;
             case REHOME -> Permission.REHOME;
             // The gateway checks a transaction again, once it knows whether that writes.
-            case GET_RECORD, SCAN, TRANSACT -> Permission.READ_DATA;
+            case GET_RECORD, SCAN, TRANSACT, RUN_BATCH -> Permission.READ_DATA;
             case CREATE_CUSTOMER, PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS -> Permission.ACCESS_DATA;
             case LIST_CUSTOMERS, OPEN_FEED, READ_CHANGES, READ_CUSTOMER_CHANGES -> Permission.READ_FEED;
             case ERASE_CUSTOMER,
@@ -127,6 +129,7 @@ enum Endpoint {
         return switch (this) {
             case PUT_RECORD -> Limits.MAX_VALUE_BYTES;
             case TRANSACT, TRANSACT_ACROSS, ADMINISTER -> MAX_TRANSACTION_BODY_BYTES;
+            case RUN_BATCH -> BatchEndpoint.MAX_BODY_BYTES;
             default -> MAX_SMALL_BODY_BYTES;
         };
     }
@@ -134,7 +137,7 @@ enum Endpoint {
     List<String> listQueryParameters() {
         return switch (this) {
             case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency", "keep_home");
-            case GET_RECORD, TRANSACT -> List.of("consistency", "keep_home");
+            case GET_RECORD, TRANSACT, RUN_BATCH -> List.of("consistency", "keep_home");
             case PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
             case READ_CHANGES -> List.of("cursor");

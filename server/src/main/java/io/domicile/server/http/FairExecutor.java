@@ -59,6 +59,9 @@ final class FairExecutor implements RequestExecutor {
                 || head.getEndpoint().isDiagnostic()) {
             return delegate.executeRequest(caller, head, body);
         }
+        if (head.getEndpoint() == Endpoint.RUN_BATCH) {
+            return executeBatch(caller, head, body, startNanos);
+        }
         if (body.length > MAX_SMALL_BYTES) {
             return executeLargeRequest(caller, head, body, startNanos);
         }
@@ -66,19 +69,34 @@ final class FairExecutor implements RequestExecutor {
             return executeSmallRequest(caller, head, body, startNanos, body.length);
         }
         head.setMaxReadBytes(MAX_SMALL_BYTES);
-        int resultBytes = previousResultBytes < 0 ? userEstimate.getBytes() : previousResultBytes;
-        return executeSmallRequest(caller, head, body, startNanos, body.length + resultBytes)
-                .thenApply(response -> {
-                    previousResultBytes = response.content().readableBytes();
-                    userEstimate.recordResult(previousResultBytes);
-                    return response;
-                })
+        return executeWithEstimate(caller, head, body, startNanos)
                 .exceptionallyCompose(error -> getCause(error) instanceof DomicileException failure
                                 && failure.getCode() == ErrorCode.TOO_LARGE
                         ? CompletableFuture.completedFuture(head)
                                 .thenComposeAsync(
                                         _ -> executeLargeRequest(caller, head, body, startNanos), channel.eventLoop())
                         : CompletableFuture.failedFuture(error));
+    }
+
+    /** A batch cannot run again as a large request, because some of its calls have taken effect. So it reserves all that it may read. */
+    private CompletableFuture<FullHttpResponse> executeBatch(
+            Identity caller, RequestHead head, byte[] body, long startNanos) {
+        if (!account.tryResize(RequestBody.CHARGE_PER_BYTE * (long) body.length + BatchEndpoint.MAX_READ_BYTES)) {
+            throw new DomicileException(
+                    ErrorCode.OVERLOADED, "user " + caller.name() + " has too many unfinished batches");
+        }
+        return executeWithEstimate(caller, head, body, startNanos);
+    }
+
+    private CompletableFuture<FullHttpResponse> executeWithEstimate(
+            Identity caller, RequestHead head, byte[] body, long startNanos) {
+        int resultBytes = previousResultBytes < 0 ? userEstimate.getBytes() : previousResultBytes;
+        return executeSmallRequest(caller, head, body, startNanos, body.length + resultBytes)
+                .thenApply(response -> {
+                    previousResultBytes = response.content().readableBytes();
+                    userEstimate.recordResult(previousResultBytes);
+                    return response;
+                });
     }
 
     private CompletableFuture<FullHttpResponse> executeSmallRequest(

@@ -68,6 +68,7 @@ final class Gateway implements RequestExecutor {
     private final ConsoleSite console;
     private final AdminService admin;
     private final FeedEndpoints feed;
+    private final BatchEndpoint batches;
 
     @RefusesNull
     record HomeJson(String home) {}
@@ -93,6 +94,7 @@ final class Gateway implements RequestExecutor {
         this.console = console;
         this.admin = admin;
         feed = new FeedEndpoints(client);
+        batches = new BatchEndpoint(client);
     }
 
     @Override
@@ -128,6 +130,7 @@ final class Gateway implements RequestExecutor {
             case SCAN -> scanRecords(head);
             case TRANSACT -> runTransaction(caller.role(), head, body);
             case TRANSACT_ACROSS -> transactAcross(head, StrictJson.parse(body, PartsJson.class));
+            case RUN_BATCH -> batches.runBatch(caller.role(), head, body);
             case REHOME -> rehomeCustomer(head, body);
             case START_MOVE -> startMove(caller, head, parseHome(body));
             case GET_MOVE ->
@@ -175,13 +178,26 @@ final class Gateway implements RequestExecutor {
 
     private CompletableFuture<FullHttpResponse> runTransaction(Role role, RequestHead head, byte[] body) {
         TransactionJson transaction = StrictJson.parse(body, TransactionJson.class);
-        List<Operation> operations = transaction.convertToOperations();
-        if (!role.hasPermission(Permission.ACCESS_DATA) && operations.stream().anyMatch(Operation::isMutation)) {
-            throw new DomicileException(
-                    ErrorCode.PERMISSION_DENIED, role.describeRefusal("a write", Permission.ACCESS_DATA));
-        }
-        return client.transact(head.getCustomerId(), operations, head.getOptions())
+        return client.transact(head.getCustomerId(), authorizeOperations(role, transaction), head.getOptions())
                 .thenApply(result -> createJsonResponse(OK, TransactionResultJson.of(transaction, result)));
+    }
+
+    /** Returns the operations of {@code transaction}, or throws if one is malformed or {@code role} does not allow it. */
+    static List<Operation> authorizeOperations(Role role, TransactionJson transaction) {
+        List<Operation> operations = transaction.convertToOperations();
+        for (Operation operation : operations) {
+            if (operation.isMutation()) {
+                requireWritePermission(role, "a write");
+            }
+        }
+        return operations;
+    }
+
+    static void requireWritePermission(Role role, String requestName) {
+        if (!role.hasPermission(Permission.ACCESS_DATA)) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED, role.describeRefusal(requestName, Permission.ACCESS_DATA));
+        }
     }
 
     private CompletableFuture<FullHttpResponse> transactAcross(RequestHead head, PartsJson parts) {

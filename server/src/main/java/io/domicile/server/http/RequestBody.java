@@ -10,7 +10,7 @@ import java.io.ByteArrayOutputStream;
 /** Collects one request body within its endpoint's limit and the memory budget. */
 final class RequestBody {
     /** A body is copied at least once, into the request for the shard. */
-    private static final int CHARGE_PER_BYTE = 2;
+    static final int CHARGE_PER_BYTE = 2;
 
     private final int maxBytes;
     private final MemoryBudget.Account account;

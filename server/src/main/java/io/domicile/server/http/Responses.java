@@ -82,7 +82,7 @@ final class Responses {
     static FullHttpResponse createErrorResponse(Throwable error) {
         return switch (error) {
             case CompletionException wrapper when wrapper.getCause() != null -> createErrorResponse(wrapper.getCause());
-            case DomicileException failure -> createProblem(getStatus(failure.getCode()), ProblemJson.of(failure));
+
             case InvalidJsonException invalid ->
                 createErrorResponse(new DomicileException(
                         invalid.isTooLarge() ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT,
@@ -99,9 +99,20 @@ final class Responses {
                                 refusal.getCurrentEpoch()));
             case RouteException route -> createRouteProblem(route.getAllowedMethods());
             default -> {
+                DomicileException failure = convertToFailure(error);
+                yield createProblem(getStatus(failure.getCode()), ProblemJson.of(failure));
+            }
+        };
+    }
+
+    /** Returns the error of a call of the client. Any other exception is logged, and becomes {@code outcome_unknown}. */
+    static DomicileException convertToFailure(Throwable error) {
+        return switch (error) {
+            case CompletionException wrapper when wrapper.getCause() != null -> convertToFailure(wrapper.getCause());
+            case DomicileException failure -> failure;
+            default -> {
                 LOG.error("An HTTP request failed unexpectedly: {}", Logging.describeWithoutContents(error));
-                yield createErrorResponse(
-                        new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the node's log"));
+                yield new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the node's log");
             }
         };
     }

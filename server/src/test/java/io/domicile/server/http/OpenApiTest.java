@@ -12,6 +12,7 @@ import io.domicile.client.FeedEvent;
 import io.domicile.client.Move;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
+import io.domicile.server.json.BatchJson;
 import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.OperationJson;
@@ -129,6 +130,11 @@ class OpenApiTest {
                 Map.entry("Placement", PlacementJson.class),
                 Map.entry("Transaction", TransactionJson.class),
                 Map.entry("Parts", PartsJson.class),
+                Map.entry("Batch", BatchJson.class),
+                Map.entry("Call", BatchJson.CallJson.class),
+                Map.entry("Scan", BatchJson.ScanJson.class),
+                Map.entry("Outcomes", BatchJson.OutcomesJson.class),
+                Map.entry("Outcome", BatchJson.OutcomeJson.class),
                 Map.entry("Part", PartsJson.PartJson.class),
                 Map.entry("PartResults", PartsJson.ResultsJson.class),
                 Map.entry("Operation", OperationJson.class),
@@ -159,7 +165,7 @@ class OpenApiTest {
                     .toIterable()
                     .containsExactlyElementsOf(
                             fields.stream().map(OpenApiTest::getJsonName).toList());
-            assertThat(listTexts(schemas.get(name).get("required")))
+            assertThat(listTexts(schemas.get(name).path("required")))
                     .containsExactlyElementsOf(fields.stream()
                             .filter(OpenApiTest::isRequired)
                             .map(OpenApiTest::getJsonName)
@@ -183,7 +189,7 @@ class OpenApiTest {
     @Test
     void requiresNoNullableObject() {
         document.at("/components/schemas")
-                .forEachEntry((name, schema) -> assertThat(listTexts(schema.get("required")))
+                .forEachEntry((name, schema) -> assertThat(listTexts(schema.path("required")))
                         .as(name)
                         .noneMatch(field -> schema.get("properties").get(field).has("oneOf")));
     }
