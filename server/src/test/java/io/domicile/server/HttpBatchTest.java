@@ -79,7 +79,8 @@ class HttpBatchTest extends ClusterFixture {
                         SCAN.replace("'limit': 1", "'cursor': '!'"),
                         DEPOSIT.replace("'deposit'", "''"),
                         DEPOSIT.replace("5", "6"),
-                        "{'parts': []}", SCAN.replace("'scan'", "'operations': [], 'parts': [], 'scan'"))
+                        "{'parts': []}",
+                        SCAN.replace("'scan'", "'operations': [], 'parts': [], 'scan'"))
                 .get("outcomes");
         assertThat(listStatuses(mixed)).containsExactly(404, 421, 412, 400, 400, 400, 400, 400, 400, 422, 400, 200);
         assertThat(mixed.at("/1/error/jurisdiction").asText()).isEqualTo("us");

@@ -16,12 +16,12 @@ public record BatchJson(List<CallJson> calls) {
             @Nullable List<PartsJson.PartJson> parts,
             @Nullable String idempotencyKey) {
         /** Generated clients send an empty array for an absent one. */
-public CallJson {
-operations = operations == null || operations.isEmpty() ? null : operations;
-parts = parts == null || parts.isEmpty() ? null : parts;
-}
+        public CallJson {
+            operations = operations == null || operations.isEmpty() ? null : operations;
+            parts = parts == null || parts.isEmpty() ? null : parts;
+        }
 
-/** Returns the number of customers that the call addresses. */
+        /** Returns the number of customers that the call addresses. */
         public int countCustomers() {
             return parts == null ? 1 : parts.size();
         }
