@@ -1,7 +1,9 @@
 package io.domicile.bench;
 
+import io.domicile.storage.directory.DiskPaths;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +18,16 @@ public record LocalNode(
         String jurisdiction,
         Path directory,
         Path dataDirectory,
+        @Nullable Path walDirectory,
         @Nullable Long pid) {
     /** Returns disjoint directories that hold everything that the node writes. */
     public List<Path> listDirectories() throws IOException {
-        return dataDirectory.toRealPath().startsWith(directory.toRealPath())
-                ? List.of(directory)
-                : List.of(directory, dataDirectory);
+        List<Path> directories = new ArrayList<>(List.of(directory));
+        for (Path path : new DiskPaths(dataDirectory, walDirectory).listDirectories()) {
+            if (!path.toRealPath().startsWith(directory.toRealPath())) {
+                directories.add(path);
+            }
+        }
+        return directories;
     }
 }

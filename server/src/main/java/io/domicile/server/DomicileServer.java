@@ -34,6 +34,7 @@ import io.domicile.server.net.ShardConnections;
 import io.domicile.server.warmup.WarmUpThread;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.Disk;
+import io.domicile.storage.wal.LogSettings;
 import io.domicile.transport.Acceptor;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
@@ -168,7 +169,7 @@ public final class DomicileServer implements AutoCloseable {
                 setup.location.jurisdiction().name(),
                 setup.node.name(),
                 setup.topology.shardCount());
-        DataDirectory directory = DataDirectory.open(config.dataDirectory(), stamp, restored);
+        DataDirectory directory = DataDirectory.open(config.createDiskPaths(), stamp, restored);
         SettingsFile settingsFile;
         TopologyHolder holder;
         AuditLog auditLog;
@@ -264,7 +265,11 @@ public final class DomicileServer implements AutoCloseable {
         }
         RequestAuditor auditor =
                 new RequestAuditor(auditLog, holder, revocations::isInitialized, this::prepareRecovery);
-        logs.startRecovery(directory, setup.diskDecorator, metrics);
+        logs.startRecovery(
+                directory,
+                LogSettings.DEFAULT.fitToCheckpoints(setup.createShardSettings().checkpointBytes()),
+                setup.diskDecorator,
+                metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
         for (int index = 0; index < setup.topology.shardCount(); index++) {

@@ -3,6 +3,7 @@ package io.domicile.server;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.directory.DiskPaths;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadNodeDelaySeconds how long a node must be silent before its replicas are rebuilt elsewhere; null for 300
  * @param auditDirectory null for {@code audit} in the data directory
  * @param healthPort serves the health endpoints without TLS; null for no such port
+ * @param walDirectory holds the write-ahead logs; null for the data directory
  */
 public record NodeConfig(
         int formatVersion,
@@ -46,7 +48,8 @@ public record NodeConfig(
         @Nullable Map<String, AddressOverride> dialOverrides,
         @Nullable Integer deadNodeDelaySeconds,
         @Nullable Path auditDirectory,
-        @Nullable Integer healthPort) {
+        @Nullable Integer healthPort,
+        @Nullable Path walDirectory) {
     private static final int MIN_SECRET_BYTES = 16;
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
@@ -107,6 +110,10 @@ public record NodeConfig(
         DataDirectory.replaceFile(file, StrictJson.encodeIndented(this));
     }
 
+    public DiskPaths createDiskPaths() {
+        return new DiskPaths(dataDirectory, walDirectory);
+    }
+
     /** Returns the files that a start reads, other than this one and those in the data directory. */
     public List<Path> listInputFiles() {
         return Stream.concat(
@@ -135,7 +142,8 @@ public record NodeConfig(
                 dialOverrides,
                 deadNodeDelaySeconds,
                 auditDirectory == null ? null : file.resolveSibling(auditDirectory),
-                healthPort);
+                healthPort,
+                walDirectory == null ? null : file.resolveSibling(walDirectory));
     }
 
     /** Reads the key of the customers' digests. */

@@ -27,7 +27,8 @@ final class NodeLogs implements AutoCloseable {
     private final NavigableMap<Integer, CompletableFuture<SharedLog>> logsByFirstShardIndex = new TreeMap<>();
 
     /** Is called once, before the shards start. */
-    void startRecovery(DataDirectory directory, UnaryOperator<Disk> diskDecorator, NodeMetrics metrics) {
+    void startRecovery(
+            DataDirectory directory, LogSettings settings, UnaryOperator<Disk> diskDecorator, NodeMetrics metrics) {
         for (LogDirectory log : directory.listLogDirectories()) {
             logsByFirstShardIndex.put(
                     log.firstShardIndex(),
@@ -35,7 +36,7 @@ final class NodeLogs implements AutoCloseable {
                             () -> SharedLog.open(
                                     diskDecorator.apply(
                                             new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess)),
-                                    LogSettings.DEFAULT,
+                                    settings,
                                     log.shardCount(),
                                     new CommitPacer(
                                             nanos -> metrics.recordCommit(log.firstShardIndex(), nanos),

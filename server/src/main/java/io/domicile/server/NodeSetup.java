@@ -2,6 +2,7 @@ package io.domicile.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -57,7 +58,7 @@ final class NodeSetup {
         getDialOverrides().keySet().forEach(name -> findNode("dial_overrides", name));
         clusterSecret = NodeConfig.readClusterSecret(config.clusterSecretFile());
         secretFingerprint = Digester.computeFingerprint(clusterSecret);
-        volume = VolumeInspector.inspectVolume(config.dataDirectory()).createVolume();
+        volume = VolumeInspector.inspectVolumes(config.createDiskPaths()).createVolume();
         checkForeignAuthorities();
         certificates = new NodeCertificates(
                 config,
@@ -67,6 +68,15 @@ final class NodeSetup {
                         location.getRegion().name(),
                         Role.NODE,
                         node.name()));
+    }
+
+    long getShardMemoryBytes() {
+        return ((long) config.memoryMib() << 20) / topology.shardCount();
+    }
+
+    ShardSettings createShardSettings() {
+        return ShardSettings.fitToMemory(
+                getShardMemoryBytes(), Runtime.getRuntime().maxMemory() / topology.shardCount());
     }
 
     /** Returns {@code current} with the addresses at which this node reaches the others. */

@@ -17,7 +17,9 @@ import io.domicile.server.metrics.ProcessMeter;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDescriptors;
 import java.io.File;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -129,7 +131,12 @@ final class NodeTimers implements AutoCloseable {
     }
 
     private void checkDiskSpace() {
-        File directory = setup.config.dataDirectory().toFile();
+        File directory = setup.config.createDiskPaths().listDirectories().stream()
+                .map(Path::toFile)
+                .min(Comparator.comparing((File volume) -> volume.getUsableSpace() >= NodeMetrics.MIN_FREE_DISK_BYTES)
+                        .thenComparingDouble(
+                                volume -> (double) volume.getUsableSpace() / (double) volume.getTotalSpace()))
+                .orElseThrow();
         boolean wasFull = metrics.isDiskFull();
         metrics.setDiskSpace(directory.getUsableSpace(), directory.getTotalSpace());
         if (metrics.isDiskFull() && !wasFull) {

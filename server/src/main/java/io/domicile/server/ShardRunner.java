@@ -7,7 +7,6 @@ import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
-import io.domicile.core.host.ShardSettings;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Digester;
@@ -109,12 +108,11 @@ final class ShardRunner implements ShardInput {
                 ProcessMeter::readCoreWaitNanosOfCurrentThread,
                 System.nanoTime());
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
-        long memoryBytes = ((long) setup.config.memoryMib() << 20) / setup.topology.shardCount();
         storage = ShardStorage.open(
                 directory,
                 shardIndex,
                 setup.topology.shardCount(),
-                memoryBytes,
+                setup.getShardMemoryBytes(),
                 setup.deviceSchedule,
                 setup.diskDecorator,
                 completion -> postEvent("storage completion", completion),
@@ -128,8 +126,7 @@ final class ShardRunner implements ShardInput {
                             directory.getDiskId(),
                             directory.isUntrusted(),
                             directory.getRetiredDiskIds()),
-                    ShardSettings.fitToMemory(
-                            memoryBytes, Runtime.getRuntime().maxMemory() / setup.topology.shardCount()),
+                    setup.createShardSettings(),
                     new Host(
                             Clock.SYSTEM,
                             new SplittableRandom(new SecureRandom().nextLong()),

@@ -1,6 +1,7 @@
 package io.domicile.server;
 
 import io.domicile.protocol.wire.Volume;
+import io.domicile.storage.directory.DiskPaths;
 import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +50,13 @@ public final class VolumeInspector {
     }
 
     private VolumeInspector() {}
+
+    /** Returns the worst result of {@link #inspectVolume}. */
+    static Inspection inspectVolumes(DiskPaths paths) throws IOException {
+        Inspection data = inspectVolume(paths.dataDirectory());
+        Inspection logs = inspectVolume(paths.listDirectories().getLast());
+        return logs.overwrite.compareTo(data.overwrite) > 0 ? logs : data;
+    }
 
     /** Inspects the volumes of a data directory, or the one that would hold it. The worst one counts. */
     public static Inspection inspectVolume(Path dataDirectory) throws IOException {

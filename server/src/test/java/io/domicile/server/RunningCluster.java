@@ -189,6 +189,7 @@ final class RunningCluster {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

@@ -437,7 +437,7 @@ class PassRulesTest {
             Files.write(
                     dataDirectory.resolve("other"), run.createCustomer("eu-1").createLedgerValue(0));
             run.cluster.localNodes.add(new LocalNode(
-                    "eu-3-0", "eu", Files.createDirectory(directory.resolve("node")), dataDirectory, null));
+                    "eu-3-0", "eu", Files.createDirectory(directory.resolve("node")), dataDirectory, null, null));
             run.addMove(20, customer);
             run.clock.scheduleAt(
                     erasureSeconds, () -> assertThat(copy.toFile().delete()).isTrue());

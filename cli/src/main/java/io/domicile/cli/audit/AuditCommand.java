@@ -5,6 +5,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.server.NodeConfig;
+import io.domicile.storage.directory.DiskPaths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +34,12 @@ public final class AuditCommand implements Callable<Integer>, CheckedOptions {
     private @Nullable Path dataDirectory;
 
     @Option(
+            names = "--wal-dir",
+            paramLabel = "DIR",
+            description = "With --data-dir: the copy of the node's wal_directory.")
+    private @Nullable Path walDirectory;
+
+    @Option(
             names = "--dir",
             paramLabel = "DIR",
             defaultValue = "${env:DOMICILE_DIR}",
@@ -55,11 +62,17 @@ public final class AuditCommand implements Callable<Integer>, CheckedOptions {
         List<AuditReport.NodeReport> nodes = new ArrayList<>();
         for (Path file : listConfigFiles()) {
             NodeConfig config = NodeConfig.read(file);
+            CommandException.requireArgument(
+                    (walDirectory != null) == (dataDirectory != null && config.walDirectory() != null),
+                    "--wal-dir must be given with --data-dir for a node that has a wal_directory, and only then");
             if (!console.isJson()) {
                 console.printProgress("scanning node " + config.node());
             }
             nodes.add(NodeAudit.auditDirectory(
-                    config, Objects.requireNonNullElse(dataDirectory, config.dataDirectory())));
+                    config,
+                    new DiskPaths(
+                            Objects.requireNonNullElse(dataDirectory, config.dataDirectory()),
+                            walDirectory != null ? walDirectory : config.walDirectory())));
         }
         AuditReport report = AuditReport.summarize(nodes);
         console.printResult(report, report::renderText);

@@ -8,6 +8,7 @@ import io.domicile.server.NodeConfig;
 import io.domicile.server.SettingsFile;
 import io.domicile.server.TopologyHolder;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.directory.DiskPaths;
 import io.domicile.storage.directory.LogDirectory;
 import io.domicile.storage.directory.ReadOnlyDataDirectory;
 import java.io.IOException;
@@ -28,14 +29,17 @@ final class NodeAudit {
 
     private NodeAudit() {}
 
-    static AuditReport.NodeReport auditDirectory(NodeConfig config, Path dataDirectory) throws IOException {
+    static AuditReport.NodeReport auditDirectory(NodeConfig config, DiskPaths paths) throws IOException {
         Topology configured = CommandFiles.readJson(config.topologyFile(), Topology.class);
         Topology.Node node = configured
                 .findNode(config.node())
                 .orElseThrow(() -> CommandException.createInvalidArgument(
                         "node " + config.node() + " is not in " + config.topologyFile()));
-        try (ReadOnlyDataDirectory directory = ReadOnlyDataDirectory.open(dataDirectory)) {
-            List<Finding> findings = new ArrayList<>(findUnexpectedFiles(directory));
+        try (ReadOnlyDataDirectory directory = ReadOnlyDataDirectory.open(paths)) {
+            List<Finding> findings = new ArrayList<>();
+            for (Path root : directory.listDirectories()) {
+                findings.addAll(findUnexpectedFiles(directory, root));
+            }
             DataDirectory.Stamp expectedStamp = FirstStart.createStamp(configured, node);
             boolean isOwnDirectory = directory.getStamp().equals(expectedStamp);
             if (!isOwnDirectory) {
@@ -79,7 +83,7 @@ final class NodeAudit {
     }
 
     /** Reports what the scanners of the shards do not read. */
-    private static List<Finding> findUnexpectedFiles(ReadOnlyDataDirectory directory) throws IOException {
+    private static List<Finding> findUnexpectedFiles(ReadOnlyDataDirectory directory, Path root) throws IOException {
         Set<Path> scannedDirectories = new HashSet<>();
         directory.listLogDirectories().forEach(log -> scannedDirectories.add(log.path()));
         for (int shardIndex = 0; shardIndex < directory.getStamp().shardCount(); shardIndex++) {
@@ -91,7 +95,7 @@ final class NodeAudit {
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.SPARE_FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.PREVIOUS_FILE_NAME));
-        try (Stream<Path> files = Files.find(directory.getPath(), Integer.MAX_VALUE, (path, attributes) -> {
+        try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (path, attributes) -> {
             boolean isExpected = metadataFiles.contains(path)
                     || OPERATOR_LOG
                             .matcher(directory.getPath().relativize(path).toString())

@@ -9,6 +9,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.Move;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig;
 import io.domicile.server.TimeSlices;
 import io.domicile.server.memory.HeapFile;
 import io.domicile.server.pki.InvalidReceiptException;
@@ -18,8 +19,10 @@ import io.domicile.transport.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -123,12 +126,25 @@ public final class DirectoryBenchCluster implements BenchCluster {
     }
 
     @Override
-    public List<LocalNode> listLocalNodes() {
-        return local == null
-                ? List.of()
-                : local.getStatus().nodes().stream()
-                        .map(node -> new LocalNode(
-                                node.name(), node.jurisdiction(), node.directory(), node.dataDirectory(), node.pid()))
-                        .toList();
+    public List<LocalNode> listLocalNodes() throws IOException {
+        if (local == null) {
+            return List.of();
+        }
+        List<LocalNode> nodes = new ArrayList<>();
+        for (var node : local.getStatus().nodes()) {
+            Path configFile = local.getDirectory()
+                    .getConfigFile(local.getDirectory()
+                            .topology()
+                            .findNode(node.name())
+                            .orElseThrow());
+            nodes.add(new LocalNode(
+                    node.name(),
+                    node.jurisdiction(),
+                    node.directory(),
+                    node.dataDirectory(),
+                    NodeConfig.read(configFile).walDirectory(),
+                    node.pid()));
+        }
+        return nodes;
     }
 }

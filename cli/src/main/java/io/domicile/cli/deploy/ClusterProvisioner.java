@@ -187,6 +187,7 @@ public final class ClusterProvisioner {
                 null,
                 // A restore of the data directory must not remove the evidence of later erasures.
                 Path.of("audit"),
+                null,
                 null);
         config.write(directory.getConfigFile(node));
         config = NodeConfig.read(directory.getConfigFile(node));

@@ -46,7 +46,7 @@ public final class FirstStart {
         NodeConfig config = NodeConfig.read(configFile);
         if (!restored
                 && (DataDirectory.readDiskId(config.dataDirectory()).isEmpty()
-                        || DataDirectory.isUnused(config.dataDirectory()))) {
+                        || DataDirectory.isUnused(config.createDiskPaths()))) {
             Topology topology = CommandFiles.readJson(config.topologyFile(), Topology.class);
             CommandException.requireArgument(
                     bootstrap || TopologyRules.isLoopbackOnly(topology),
@@ -55,8 +55,8 @@ public final class FirstStart {
             Topology.Node node = topology.findNode(config.node())
                     .orElseThrow(() ->
                             CommandException.createInvalidArgument("the topology has no node '" + config.node() + "'"));
-            DataDirectory.clearIfUnused(config.dataDirectory(), createStamp(topology, node));
-            DataDirectory.format(config.dataDirectory(), createStamp(topology, node));
+            DataDirectory.clearIfUnused(config.createDiskPaths(), createStamp(topology, node));
+            DataDirectory.format(config.createDiskPaths(), createStamp(topology, node));
         }
         // A marker that stays is harmless: an empty disk then needs an option, as after a new deployment.
         if (Files.isWritable(markerFile.toAbsolutePath().resolveSibling("."))) {

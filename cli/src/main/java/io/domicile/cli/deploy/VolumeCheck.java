@@ -21,19 +21,28 @@ public final class VolumeCheck {
         NodeConfig config = NodeConfig.read(configFile);
         if (DataDirectory.readDiskId(config.dataDirectory()).isEmpty()) {
             requireErasableVolume(configFile, config.dataDirectory(), config.topologyFile());
+            Path walDirectory = config.walDirectory();
+            if (walDirectory != null) {
+                checkDirectory(configFile, "wal_directory", walDirectory, config.topologyFile());
+            }
         }
     }
 
     /** For the first start of a node or a backup agent. */
     public static void requireErasableVolume(Path configFile, Path dataDirectory, Path topologyFile)
             throws IOException {
+        checkDirectory(configFile, "data_directory", dataDirectory, topologyFile);
+    }
+
+    private static void checkDirectory(Path configFile, String fieldName, Path directory, Path topologyFile)
+            throws IOException {
         if (ClusterDirectory.isLocal(
                 configFile.toAbsolutePath().resolve("../../..").normalize())) {
             return;
         }
-        Inspection inspection = VolumeInspector.inspectVolume(dataDirectory);
+        Inspection inspection = VolumeInspector.inspectVolume(directory);
         if (inspection.isVolatile()) {
-            throw CommandException.createInvalidArgument("data_directory " + dataDirectory + " is on file system "
+            throw CommandException.createInvalidArgument(fieldName + " " + directory + " is on file system "
                     + inspection.fileSystem() + ", which loses all records at a reboot; use XFS or ext4");
         }
         String problem = switch (inspection.overwrite()) {
@@ -47,7 +56,7 @@ public final class VolumeCheck {
         };
         if (problem != null) {
             throw CommandException.createInvalidArgument(
-                    "data_directory " + dataDirectory + " is on file system " + inspection.fileSystem()
+                    fieldName + " " + directory + " is on file system " + inspection.fileSystem()
                             + ", which " + problem + ", so erased contents could stay on the volume; use XFS, or ext4"
                             + " without data=journal");
         }

@@ -10,6 +10,7 @@ import io.domicile.server.NodeConfig;
 import io.domicile.server.TopologyHolder;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.directory.DataDirectoryException;
+import io.domicile.storage.directory.DiskPaths;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,9 +171,9 @@ final class NodeProcess {
     /** Destroys the data of a node that is down, and formats a new disk that retires all earlier ones. */
     void replaceDisk() {
         List<Long> diskIds = recordDiskIds();
-        Path dataDirectory = readDataDirectory();
-        CommandFiles.clearDirectory(dataDirectory);
-        DataDirectory.formatReplacement(dataDirectory, FirstStart.createStamp(cluster.topology(), node), diskIds);
+        DiskPaths paths = readConfig().createDiskPaths();
+        paths.listDirectories().forEach(CommandFiles::clearDirectory);
+        DataDirectory.formatReplacement(paths, FirstStart.createStamp(cluster.topology(), node), diskIds);
     }
 
     /** Returns why the process exited, as far as its standard streams say. */

@@ -12,18 +12,17 @@ import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -43,6 +42,8 @@ import org.slf4j.LoggerFactory;
  * shard-N/log/          a write-ahead log, which the following shards without one share
  * shard-N/store/        a record store
  * </pre>
+ *
+ * <p>A {@link DiskPaths#walDirectory} takes the logs, and has a label, a lock and a trust marker of its own.
  */
 public final class DataDirectory implements AutoCloseable {
     /** Release 0.1.0 gave id 1 to every disk of a new cluster. */
@@ -61,9 +62,6 @@ public final class DataDirectory implements AutoCloseable {
 
     /** What a new file system or an interrupted first start leaves in a directory that is otherwise empty. */
     private static final Set<String> IGNORED_NAMES = Set.of("lost+found", LOCK_NAME, LABEL_NAME + TEMPORARY_SUFFIX);
-
-    /** Closing any descriptor of a file drops the process's POSIX lock, so a second open must not even try. */
-    static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     /** The node to which a directory belongs. */
     public record Stamp(String clusterId, String jurisdiction, String node, int shardCount) {
@@ -87,107 +85,95 @@ public final class DataDirectory implements AutoCloseable {
         T run() throws IOException;
     }
 
-    /** The exclusive right to change a directory, among processes and within this one. */
-    private record DirectoryLock(Path directory, FileChannel channel) implements AutoCloseable {
-        static DirectoryLock acquireLock(Path path) throws IOException {
-            FileDisk.checkBlockSize(path);
-            Files.createDirectories(path);
-            Path directory = path.toRealPath();
-            if (LOCKED_DIRECTORIES.add(directory)) {
-                boolean locked = false;
-                try {
-                    FileChannel channel = FileChannel.open(directory.resolve(LOCK_NAME), CREATE, WRITE);
-                    locked = channel.tryLock() != null;
-                    if (locked) {
-                        return new DirectoryLock(directory, channel);
-                    }
-                    channel.close();
-                } finally {
-                    if (!locked) {
-                        LOCKED_DIRECTORIES.remove(directory);
-                    }
-                }
-            }
-            throw new DataDirectoryException("Data directory " + path + " is locked by a running node");
-        }
-
-        @Override
-        public void close() throws IOException {
-            if (channel.isOpen()) {
-                channel.close();
-                LOCKED_DIRECTORIES.remove(directory);
-            }
-        }
-    }
-
     private final DirectoryLock lock;
     private final DiskLabel label;
-    private final TrustMarker marker;
+    private final List<TrustMarker> markers;
     private volatile boolean untrusted;
     private volatile boolean unverified;
     private boolean renewalFailed;
 
-    private DataDirectory(DirectoryLock lock, DiskLabel label, TrustMarker marker, boolean untrusted) {
-        this.marker = marker;
+    private DataDirectory(DirectoryLock lock, DiskLabel label, List<TrustMarker> markers, boolean untrusted) {
+        this.markers = markers;
         this.lock = lock;
         this.label = label;
         this.untrusted = untrusted;
     }
 
-    /** Makes an empty or missing directory a trusted disk of a new cluster, with a random id. */
     public static void format(Path path, Stamp stamp) {
-        runOperation(path, () -> {
-            try (DirectoryLock lock = lockEmptyDirectory(path)) {
-                createLayout(lock.directory, new DiskLabel(stamp, generateDiskId(), List.of()));
-                new TrustMarker(lock.directory).renewMarker();
-                return path;
+        format(new DiskPaths(path), stamp);
+    }
+
+    /** Makes empty or missing directories a trusted disk of a new cluster, with a random id. */
+    public static void format(DiskPaths paths, Stamp stamp) {
+        runOperation(paths.dataDirectory(), () -> {
+            try (DirectoryLock lock = lockEmptyDirectories(paths)) {
+                createLayout(lock, new DiskLabel(stamp, generateDiskId(), List.of(), paths));
+                for (Path directory : lock.listDirectories()) {
+                    new TrustMarker(directory).renewMarker();
+                }
+                return paths;
             }
         });
     }
 
+    public static void formatReplacement(Path path, Stamp stamp, List<Long> retiredDiskIds) {
+        formatReplacement(new DiskPaths(path), stamp, retiredDiskIds);
+    }
+
     /**
-     * Makes an empty or missing directory an untrusted disk with a random id.
+     * Makes empty or missing directories an untrusted disk with a random id.
      *
      * @param retiredDiskIds the node's earlier disks, which the operator attests were destroyed
      */
-    public static void formatReplacement(Path path, Stamp stamp, List<Long> retiredDiskIds) {
-        runOperation(path, () -> {
-            try (DirectoryLock lock = lockEmptyDirectory(path)) {
-                createLayout(lock.directory, new DiskLabel(stamp, generateDiskId(), List.copyOf(retiredDiskIds)));
-                return path;
+    public static void formatReplacement(DiskPaths paths, Stamp stamp, List<Long> retiredDiskIds) {
+        runOperation(paths.dataDirectory(), () -> {
+            try (DirectoryLock lock = lockEmptyDirectories(paths)) {
+                createLayout(lock, new DiskLabel(stamp, generateDiskId(), List.copyOf(retiredDiskIds), paths));
+                return paths;
             }
         });
     }
 
+    public static DataDirectory open(Path path, Stamp stamp, boolean restored) {
+        return open(new DiskPaths(path), stamp, restored);
+    }
+
     /**
-     * Locks a directory until {@link #close}, and makes its contents durable. An empty or missing one becomes an untrusted disk
+     * Locks directories until {@link #close}, and makes their contents durable. Empty or missing ones become an untrusted disk
      * with a random id. One of another node, of another format version or with unrelated files is refused and left unchanged.
      *
      * @param restored the operator says that the disk may have been rolled back, so it becomes untrusted
      */
-    public static DataDirectory open(Path path, Stamp stamp, boolean restored) {
-        return runOperation(path, () -> {
+    public static DataDirectory open(DiskPaths paths, Stamp stamp, boolean restored) {
+        return runOperation(paths.dataDirectory(), () -> {
             // Checked before the lock file is created, and again under the lock.
-            readMatchingLabel(path, stamp);
-            DirectoryLock lock = DirectoryLock.acquireLock(path);
+            readMatchingLabel(paths, stamp);
+            DirectoryLock lock = DirectoryLock.acquireExclusiveLock(paths);
             try {
-                DiskLabel label = readMatchingLabel(path, stamp)
-                        .orElseGet(() -> new DiskLabel(stamp, generateDiskId(), List.of()));
-                StartupSync.syncDataDirectory(lock.directory);
-                TrustMarker marker = new TrustMarker(lock.directory);
-                boolean untrusted = restored || !marker.isValid() || !hasAllStores(lock.directory, stamp);
-                if (untrusted) {
-                    marker.removeMarker();
+                DiskLabel label = readMatchingLabel(paths, stamp)
+                        .orElseGet(() -> new DiskLabel(stamp, generateDiskId(), List.of(), paths));
+                List<TrustMarker> markers = new ArrayList<>();
+                boolean untrusted = restored;
+                for (Path directory : lock.listDirectories()) {
+                    StartupSync.syncDataDirectory(directory);
+                    markers.add(new TrustMarker(directory));
+                    untrusted = untrusted || !markers.getLast().isValid();
                 }
-                boolean unverified = !untrusted && marker.isInconclusive();
+                untrusted = untrusted || !hasAllStores(lock.getDataDirectory(), stamp);
+                if (untrusted) {
+                    for (TrustMarker marker : markers) {
+                        marker.removeMarker();
+                    }
+                }
+                boolean unverified = !untrusted && markers.getFirst().isInconclusive();
                 if (unverified) {
-                    marker.keepInconclusive();
+                    markers.getFirst().keepInconclusive();
                 }
                 if (!untrusted) {
-                    requireUnchangedStores(lock.directory, label, marker);
+                    requireUnchangedStores(lock.getDataDirectory(), label, markers.getFirst());
                 }
-                createLayout(lock.directory, label);
-                DataDirectory directory = new DataDirectory(lock, label, marker, untrusted);
+                createLayout(lock, label);
+                DataDirectory directory = new DataDirectory(lock, label, markers, untrusted);
                 directory.unverified = unverified;
                 directory.renewTrustMarker();
                 return directory;
@@ -198,24 +184,27 @@ public final class DataDirectory implements AutoCloseable {
         });
     }
 
-    /** Returns whether the directory holds only what {@link #format} wrote, perhaps interrupted. It takes no lock. */
-    public static boolean isUnused(Path path) {
-        return runOperation(
-                path,
-                () -> readLabel(path)
-                                .filter(label -> label.retiredDiskIds().isEmpty())
-                                .isPresent()
-                        && UnusedLayout.isUnused(path.toRealPath()));
+    /** Returns whether the directories hold only what {@link #format} wrote, perhaps interrupted. It takes no lock. */
+    public static boolean isUnused(DiskPaths paths) {
+        return runOperation(paths.dataDirectory(), () -> {
+            boolean isUnused = readLabel(paths.dataDirectory())
+                    .filter(label -> label.retiredDiskIds().isEmpty())
+                    .isPresent();
+            for (Path path : paths.listDirectories()) {
+                isUnused = isUnused && (!PathChecks.isPresent(path) || UnusedLayout.isUnused(path.toRealPath()));
+            }
+            return isUnused;
+        });
     }
 
-    /** Empties an {@linkplain #isUnused unused} directory. One with another stamp is refused. */
-    public static void clearIfUnused(Path path, Stamp stamp) {
-        if (isUnused(path)) {
-            runOperation(path, () -> {
-                try (DirectoryLock lock = DirectoryLock.acquireLock(path)) {
-                    readMatchingLabel(path, stamp);
-                    UnusedLayout.deleteIfUnused(lock.directory);
-                    return path;
+    /** Empties {@linkplain #isUnused unused} directories. One with another stamp is refused. */
+    public static void clearIfUnused(DiskPaths paths, Stamp stamp) {
+        if (isUnused(paths)) {
+            runOperation(paths.dataDirectory(), () -> {
+                try (DirectoryLock lock = DirectoryLock.acquireExclusiveLock(paths)) {
+                    readMatchingLabel(paths, stamp);
+                    UnusedLayout.deleteIfUnused(lock.listDirectories());
+                    return paths;
                 }
             });
         }
@@ -269,30 +258,35 @@ public final class DataDirectory implements AutoCloseable {
      * tries again.
      */
     public synchronized void renewTrustMarker() {
-        if (untrusted || unverified || !lock.channel.isOpen()) {
+        if (untrusted || unverified || !lock.isHeld()) {
             return;
         }
         try {
-            marker.renewMarker();
+            for (TrustMarker marker : markers) {
+                marker.renewMarker();
+            }
             renewalFailed = false;
         } catch (IOException | UncheckedIOException e) {
             if (!renewalFailed) {
-                LOG.warn("Cannot renew the trust marker of {}, and will retry: {}", lock.directory, e.toString());
+                LOG.warn(
+                        "Cannot renew the trust marker of {}, and will retry: {}",
+                        lock.getDataDirectory(),
+                        e.toString());
             }
             renewalFailed = true;
         }
     }
 
     public OperatorConfirmation getFoundingConfirmation() {
-        return OperatorConfirmation.createForFounding(lock.directory, label.diskId());
+        return OperatorConfirmation.createForFounding(lock.getDataDirectory(), label.diskId());
     }
 
     public List<LogDirectory> listLogDirectories() {
-        return label.listLogDirectories(lock.directory);
+        return label.listLogDirectories(lock.listDirectories().getLast());
     }
 
     public Path getStoreDirectory(int shardIndex) {
-        return getStoreDirectory(lock.directory, shardIndex);
+        return getStoreDirectory(lock.getDataDirectory(), shardIndex);
     }
 
     static Path getStoreDirectory(Path directory, int shardIndex) {
@@ -302,7 +296,7 @@ public final class DataDirectory implements AutoCloseable {
     @Override
     public synchronized void close() {
         renewTrustMarker();
-        runOperation(lock.directory, () -> {
+        runOperation(lock.getDataDirectory(), () -> {
             lock.close();
             return lock;
         });
@@ -317,19 +311,24 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /** Creates whatever is missing. The label comes first, so an interrupted format leaves an untrusted disk. */
-    private static void createLayout(Path directory, DiskLabel label) throws IOException {
-        restrictToOwner(directory);
-        boolean isNew = !PathChecks.isPresent(directory.resolve(LABEL_NAME));
-        if (isNew) {
-            replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
-            FileDisk.syncDirectory(directory.resolve(".."));
+    private static void createLayout(DirectoryLock lock, DiskLabel label) throws IOException {
+        Path directory = lock.getDataDirectory();
+        Path logRoot = lock.listDirectories().getLast();
+        boolean isSeparate = !logRoot.equals(directory);
+        boolean isNew = writeLabelIfMissing(directory, label);
+        if (isSeparate) {
+            isNew = writeLabelIfMissing(logRoot, label.createWalLabel());
         }
-        for (LogDirectory log : label.listLogDirectories(directory)) {
+        for (LogDirectory log : label.listLogDirectories(logRoot)) {
             Files.createDirectories(log.path());
             if (isNew) {
                 // Formatting runs no background work, so neither callback is used.
                 SharedLog.format(
                         new FileDisk(log.path(), Runnable::run, _ -> {}), LogSettings.DEFAULT, log.shardCount());
+            }
+            if (isSeparate) {
+                FileDisk.syncDirectory(log.path().resolve(".."));
+                FileDisk.syncDirectory(logRoot);
             }
         }
         for (int shardIndex = 0; shardIndex < label.stamp().shardCount(); shardIndex++) {
@@ -340,6 +339,16 @@ public final class DataDirectory implements AutoCloseable {
             FileDisk.syncDirectory(storeDirectory.resolve(".."));
         }
         FileDisk.syncDirectory(directory);
+    }
+
+    private static boolean writeLabelIfMissing(Path directory, DiskLabel label) throws IOException {
+        restrictToOwner(directory);
+        boolean isMissing = !PathChecks.isPresent(directory.resolve(LABEL_NAME));
+        if (isMissing) {
+            replaceFile(directory.resolve(LABEL_NAME), label.encodeLabel());
+            FileDisk.syncDirectory(directory.resolve(".."));
+        }
+        return isMissing;
     }
 
     private static boolean hasAllStores(Path directory, Stamp stamp) throws IOException {
@@ -405,13 +414,14 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static Optional<DiskLabel> readLabel(Path path) throws IOException {
+    static Optional<DiskLabel> readLabel(Path path) throws IOException {
         Path file = path.resolve(LABEL_NAME);
         return PathChecks.isPresent(file) ? Optional.of(DiskLabel.readLabel(file)) : Optional.empty();
     }
 
     /** Returns the label if it has {@code stamp}, nothing if the directory is empty, and throws otherwise. */
-    private static Optional<DiskLabel> readMatchingLabel(Path path, Stamp stamp) throws IOException {
+    private static Optional<DiskLabel> readMatchingLabel(DiskPaths paths, Stamp stamp) throws IOException {
+        Path path = paths.dataDirectory();
         Optional<DiskLabel> label = readLabel(path);
         if (label.isEmpty()) {
             requireEmpty(path, "has no label file and is not empty");
@@ -419,15 +429,20 @@ public final class DataDirectory implements AutoCloseable {
             throw new DataDirectoryException(
                     "Data directory " + path + " belongs to " + label.get().stamp() + ", not to " + stamp);
         }
+        WalDirectoryCheck.requireSameDisk(paths, label);
         return label;
     }
 
-    private static DirectoryLock lockEmptyDirectory(Path path) throws IOException {
+    private static DirectoryLock lockEmptyDirectories(DiskPaths paths) throws IOException {
         String problem = "cannot be formatted because it is not empty";
-        requireEmpty(path, problem);
-        DirectoryLock lock = DirectoryLock.acquireLock(path);
-        try {
+        for (Path path : paths.listDirectories()) {
             requireEmpty(path, problem);
+        }
+        DirectoryLock lock = DirectoryLock.acquireExclusiveLock(paths);
+        try {
+            for (Path path : paths.listDirectories()) {
+                requireEmpty(path, problem);
+            }
             return lock;
         } catch (IOException | RuntimeException e) {
             lock.close();
@@ -435,7 +450,7 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static void requireEmpty(Path path, String problem) throws IOException {
+    static void requireEmpty(Path path, String problem) throws IOException {
         if (!PathChecks.isPresent(path)) {
             return;
         }

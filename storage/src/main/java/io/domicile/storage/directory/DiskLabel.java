@@ -16,17 +16,32 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** The immutable identity of a data directory, stored as {@code key=value} lines that end with a checksum. */
-record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shardsPerLog) {
-    /** In version 1, each shard has its own log. */
-    static final int FORMAT_VERSION = 2;
+record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shardsPerLog, Contents contents) {
+    /** What a directory holds. */
+    enum Contents {
+        ALL,
+        STORES,
+        LOGS;
+
+        static Contents selectForData(DiskPaths paths) {
+            return paths.walDirectory() == null ? ALL : STORES;
+        }
+    }
+
+    /** In version 1, each shard has its own log. Before version 3, a directory holds everything. */
+    static final int FORMAT_VERSION = 3;
 
     /** One thread commits the records of this many shards, and one erases their contents. */
     private static final int DEFAULT_SHARDS_PER_LOG = 4;
 
     private static final String CHECKSUM_KEY = "checksum=";
 
-    DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds) {
-        this(stamp, diskId, retiredDiskIds, DEFAULT_SHARDS_PER_LOG);
+    DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, DiskPaths paths) {
+        this(stamp, diskId, retiredDiskIds, DEFAULT_SHARDS_PER_LOG, Contents.selectForData(paths));
+    }
+
+    DiskLabel createWalLabel() {
+        return new DiskLabel(stamp, diskId, retiredDiskIds, shardsPerLog, Contents.LOGS);
     }
 
     static DiskLabel readLabel(Path file) throws IOException {
@@ -38,7 +53,8 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shards
         Properties fields = new Properties();
         fields.load(new StringReader(text));
         String formatVersion = fields.getProperty("format_version");
-        if (!"1".equals(formatVersion) && !String.valueOf(FORMAT_VERSION).equals(formatVersion)) {
+        if (IntStream.rangeClosed(1, FORMAT_VERSION)
+                .noneMatch(version -> String.valueOf(version).equals(formatVersion))) {
             throw new DataDirectoryException(file + " has format version " + formatVersion
                     + ", but this release reads only versions 1 to " + FORMAT_VERSION);
         }
@@ -53,7 +69,8 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shards
                         .filter(id -> !id.isEmpty())
                         .map(HexFormat::fromHexDigitsToLong)
                         .toList(),
-                Integer.parseInt(fields.getProperty("shards_per_log", "1")));
+                Integer.parseInt(fields.getProperty("shards_per_log", "1")),
+                Contents.valueOf(fields.getProperty("contents", Contents.ALL.name())));
     }
 
     List<LogDirectory> listLogDirectories(Path directory) {
@@ -73,6 +90,7 @@ record DiskLabel(Stamp stamp, long diskId, List<Long> retiredDiskIds, int shards
                 + "\nnode=" + stamp.node()
                 + "\nshard_count=" + stamp.shardCount()
                 + "\nshards_per_log=" + shardsPerLog
+                + "\ncontents=" + contents
                 + "\ndisk_id=" + hex.toHexDigits(diskId)
                 + "\nretired_disk_ids="
                 + retiredDiskIds.stream().map(hex::toHexDigits).collect(Collectors.joining(","))

@@ -1,46 +1,41 @@
 package io.domicile.storage.directory;
 
-import static java.nio.file.StandardOpenOption.READ;
-
-import io.domicile.storage.disk.PathChecks;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** A stopped node's data directory, opened without changing it. A shared lock keeps the node from starting. */
 public final class ReadOnlyDataDirectory implements AutoCloseable {
     private final Path directory;
     private final DiskLabel label;
-    private final FileChannel lockChannel;
+    private final DirectoryLock lock;
 
-    private ReadOnlyDataDirectory(Path directory, DiskLabel label, FileChannel lockChannel) {
-        this.directory = directory;
+    private ReadOnlyDataDirectory(DiskLabel label, DirectoryLock lock) {
+        this.directory = lock.getDataDirectory();
         this.label = label;
-        this.lockChannel = lockChannel;
+        this.lock = lock;
     }
 
-    /** Throws {@link DataDirectoryException} if {@code path} has no valid label, or a node is using it. */
     public static ReadOnlyDataDirectory open(Path path) {
+        return open(new DiskPaths(path));
+    }
+
+    /** Throws {@link DataDirectoryException} if a directory has no matching label, or a node is using it. */
+    public static ReadOnlyDataDirectory open(DiskPaths paths) {
+        Path path = paths.dataDirectory();
         return DataDirectory.runOperation(path, () -> {
-            if (!PathChecks.isPresent(path.resolve(DataDirectory.LABEL_NAME))) {
-                throw new DataDirectoryException(path + " is not a data directory: it has no label file");
-            }
-            Path directory = path.toRealPath();
-            DiskLabel label = DiskLabel.readLabel(directory.resolve(DataDirectory.LABEL_NAME));
-            return new ReadOnlyDataDirectory(directory, label, acquireSharedLock(directory));
+            DiskLabel label = DataDirectory.readLabel(path)
+                    .orElseThrow(
+                            () -> new DataDirectoryException(path + " is not a data directory: it has no label file"));
+            WalDirectoryCheck.requireSameDisk(paths, Optional.of(label));
+            return new ReadOnlyDataDirectory(label, DirectoryLock.acquireSharedLock(paths));
         });
     }
 
-    private static FileChannel acquireSharedLock(Path directory) throws IOException {
-        if (!DataDirectory.LOCKED_DIRECTORIES.contains(directory)) {
-            FileChannel channel = FileChannel.open(directory.resolve(DataDirectory.LOCK_NAME), READ);
-            if (channel.tryLock(0, Long.MAX_VALUE, true) != null) {
-                return channel;
-            }
-            channel.close();
-        }
-        throw new DataDirectoryException("Data directory " + directory + " is locked by a running node; stop it first");
+    /** Returns the real paths of {@link DiskPaths#listDirectories}. */
+    public List<Path> listDirectories() {
+        return List.copyOf(lock.listDirectories());
     }
 
     public Path getPath() {
@@ -56,7 +51,7 @@ public final class ReadOnlyDataDirectory implements AutoCloseable {
     }
 
     public List<LogDirectory> listLogDirectories() {
-        return label.listLogDirectories(directory);
+        return label.listLogDirectories(lock.listDirectories().getLast());
     }
 
     public Path getStoreDirectory(int shardIndex) {
@@ -65,11 +60,14 @@ public final class ReadOnlyDataDirectory implements AutoCloseable {
 
     /** Lists the files outside the shards that this module fills. They hold no contents. */
     public List<Path> listMetadataFiles() {
-        return List.of(directory.resolve(DataDirectory.LABEL_NAME), directory.resolve(LegacyTrustMarker.MARKER_NAME));
+        return List.of(
+                directory.resolve(DataDirectory.LABEL_NAME),
+                lock.listDirectories().getLast().resolve(DataDirectory.LABEL_NAME),
+                directory.resolve(LegacyTrustMarker.MARKER_NAME));
     }
 
     @Override
     public void close() throws IOException {
-        lockChannel.close();
+        lock.close();
     }
 }

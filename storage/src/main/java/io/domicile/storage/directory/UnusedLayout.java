@@ -22,15 +22,23 @@ final class UnusedLayout {
                 .allMatch(FORMATTED_PATH.asMatchPredicate());
     }
 
-    /** Deletes the label last, so that an interruption leaves a directory that is unused or empty. */
-    static void deleteIfUnused(Path directory) throws IOException {
-        if (isUnused(directory)) {
+    /** Deletes the labels last, and the first one after the other, so that an interruption leaves a disk that is unused or empty. */
+    static void deleteIfUnused(List<Path> directories) throws IOException {
+        for (Path directory : directories) {
+            if (!isUnused(directory)) {
+                return;
+            }
+        }
+        for (Path directory : directories) {
             new TrustMarker(directory).removeMarker();
             for (Path path : listPaths(directory).reversed()) {
                 Files.delete(path);
             }
             FileDisk.syncDirectory(directory);
-            Files.delete(directory.resolve(DataDirectory.LABEL_NAME));
+        }
+        for (Path directory : directories.reversed()) {
+            Files.deleteIfExists(directory.resolve(DataDirectory.LABEL_NAME));
+            FileDisk.syncDirectory(directory);
         }
     }
 

@@ -17,6 +17,7 @@ final class LogMaintenance {
     record Progress(long zeroedBytes, boolean isComplete) {}
 
     private static final int TRANSFERS_PER_STEP = 4;
+    private static final int MIN_USABLE_WORKING_SETS = 8;
 
     private final Disk disk;
     private final LogSettings settings;
@@ -187,7 +188,13 @@ final class LogMaintenance {
 
     /** No segment can follow a short one. Deleting them frees the space to extend it. */
     private boolean canRecycleTo(long endOffset, long recycleLimitOffset) {
-        return endOffset < recycleLimitOffset && endOffset == settings.getSegmentStart(endOffset);
+        return endOffset == settings.getSegmentStart(endOffset)
+                && (endOffset < recycleLimitOffset || isWithinWorkingSet(endOffset));
+    }
+
+    private boolean isWithinWorkingSet(long endOffset) {
+        return endOffset - manifest.getStartOffset() < settings.workingSetBytes()
+                && disk.getUsableBytes() >= MIN_USABLE_WORKING_SETS * settings.workingSetBytes();
     }
 
     private long zeroRemovedRange(long targetOffset, boolean readsBack, long recycleLimitOffset) {

@@ -10,15 +10,23 @@ package io.domicile.storage.wal;
  * @param reserveBytes the preallocated space that a full disk leaves for the records of checkpoints
  * @param headroomBytes the space that is preallocated beyond the reserve, so that commits do not wait for allocation
  * @param maxSpareBytes truncated segments are recycled until this much is preallocated, and deleted after that
+ * @param workingSetBytes on a disk with ample space they are also recycled until the whole log has this size, which it
+ *     would soon reach again
  */
 public record LogSettings(
-        int sectorBytes, int blockBytes, int segmentBytes, long reserveBytes, long headroomBytes, long maxSpareBytes) {
+        int sectorBytes,
+        int blockBytes,
+        int segmentBytes,
+        long reserveBytes,
+        long headroomBytes,
+        long maxSpareBytes,
+        long workingSetBytes) {
     private static final int MIN_SECTOR_BYTES = 64;
 
     public static final LogSettings DEFAULT = new LogSettings(512, 4096, 4 << 20, 8 << 20, 16 << 20, 96 << 20);
 
     /** Small enough for many simulated nodes, and for every run to cross segment boundaries. */
-    public static final LogSettings SIMULATION = new LogSettings(64, 128, 8192, 8192, 8192, 32_768);
+    public static final LogSettings SIMULATION = new LogSettings(64, 128, 8192, 8192, 8192, 32_768, 81_920);
 
     public LogSettings {
         if (sectorBytes < MIN_SECTOR_BYTES
@@ -41,6 +49,29 @@ public record LogSettings(
         }
     }
 
+    /** Creates settings without a working set. */
+    public LogSettings(
+            int sectorBytes,
+            int blockBytes,
+            int segmentBytes,
+            long reserveBytes,
+            long headroomBytes,
+            long maxSpareBytes) {
+        this(sectorBytes, blockBytes, segmentBytes, reserveBytes, headroomBytes, maxSpareBytes, 0);
+    }
+
+    /** Returns these settings for a shard whose log is truncated from {@code checkpointBytes} on. */
+    public LogSettings fitToCheckpoints(long checkpointBytes) {
+        return new LogSettings(
+                sectorBytes,
+                blockBytes,
+                segmentBytes,
+                reserveBytes,
+                headroomBytes,
+                maxSpareBytes,
+                checkpointBytes * 3 / 2);
+    }
+
     LogSettings multiplySpareSpace(int factor) {
         return new LogSettings(
                 sectorBytes,
@@ -48,7 +79,8 @@ public record LogSettings(
                 segmentBytes,
                 factor * reserveBytes,
                 factor * headroomBytes,
-                factor * maxSpareBytes);
+                factor * maxSpareBytes,
+                factor * workingSetBytes);
     }
 
     /** Returns the size of the buffers for bulk reads and writes. */

@@ -179,8 +179,8 @@ class DataDirectoryTest {
         Files.writeString(label, Files.readString(label).replace("disk_id=", "disk_id=1"));
         assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("checksum does not match");
 
-        Files.writeString(label, DiskLabel.appendChecksum("format_version=3\n"));
-        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("has format version 3");
+        Files.writeString(label, DiskLabel.appendChecksum("format_version=4\n"));
+        assertThatThrownBy(() -> isUntrusted(path)).hasMessageContaining("has format version 4");
     }
 
     @Test

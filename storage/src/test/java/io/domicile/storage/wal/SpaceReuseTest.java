@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A truncation recycles segments with their bytes, which must never replay, and must stay erasable and attributable. */
@@ -51,6 +52,22 @@ class SpaceReuseTest {
         }
 
         assertThat(expected).as("blocks that overwrote stale ones").hasSizeGreaterThan(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, 30000, 32000", "100000, 8192, 10000"})
+    void keepsWorkingSetOnlyOnDiskWithAmpleSpace(long capacityBytes, long minBytes, long maxBytes) {
+        formatLog(1);
+        log.close();
+        device.setCapacityBytes(capacityBytes);
+        log = SegmentedLog.open(openDirectory(), SETTINGS.fitToCheckpoints(20_000));
+        commitRecord(OWNER, "~".repeat(25_000));
+        assertThat(device.getUsedBytes()).isGreaterThan(40_000);
+
+        awaitCallback(onErased -> log.truncateAndErase(log.roll(), onErased));
+
+        assertThat(device.getUsedBytes()).isBetween(minBytes, maxBytes);
+        assertThat(device.containsBytes(STALE_MARKER)).isFalse();
     }
 
     @Test

@@ -178,6 +178,7 @@ final class ProxiedCluster implements AutoCloseable {
                 config.dialOverrides(),
                 DEAD_NODE_DELAY_SECONDS,
                 config.auditDirectory(),
-                null);
+                null,
+                config.walDirectory());
     }
 }

@@ -3,7 +3,11 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.cli.Main;
 import io.domicile.cli.console.CommandFiles;
+import io.domicile.cli.console.Console;
 import io.domicile.cli.deploy.FirstStart;
 import io.domicile.cli.local.LocalCluster;
 import io.domicile.cli.local.LocalOptions;
@@ -17,11 +21,16 @@ import io.domicile.client.Move;
 import io.domicile.client.RequestOptions;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.NodeConfig;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -131,6 +140,51 @@ class PhysicalErasureIT {
         assertOnlyResidentRemains(findMarkers(getNode("eu-3-0").directory()));
     }
 
+    @Test
+    void separateLogDirectoryIsReplayedErasedAndAudited() throws IOException {
+        createCluster();
+        Topology topology = cluster.getDirectory().topology();
+        Path logRoot = directory.resolve("logs");
+        for (String name : SOURCE_NODES) {
+            Topology.Node node = topology.findNode(name).orElseThrow();
+            Path configFile = cluster.getDirectory().getConfigFile(node);
+            ObjectNode config = (ObjectNode) new ObjectMapper().readTree(configFile.toFile());
+            Files.writeString(
+                    configFile,
+                    config.put("wal_directory", logRoot.resolve(name).toString())
+                            .toString());
+            CommandFiles.clearDirectory(getNode(name).dataDirectory());
+            DataDirectory.format(NodeConfig.read(configFile).createDiskPaths(), FirstStart.createStamp(topology, node));
+        }
+        cluster.start();
+        createCustomers();
+        cluster.kill("eu");
+        cluster.restart("eu");
+        assertThat(findMarkers(logRoot)).containsAll(listStoredMarkers(MOVED));
+        assertThat(getNode("eu-1-0").dataDirectory().resolve("shard-0/log")).doesNotExist();
+
+        waitUntilDone(callWithRetries(() -> client.asBlocking().startMove(getCustomerId(MOVED), "br-1"))
+                .moveId());
+
+        assertServedAtDestination();
+        assertThat(findMarkers(logRoot)).noneMatch(marker -> marker.customerIndex() == MOVED);
+        cluster.stop();
+        assertThat(runAudit()).contains("\"passed\":true");
+        Files.writeString(logRoot.resolve("eu-1-0/notes"), "text");
+        assertThat(runAudit()).contains("\"passed\":false", "eu-1-0/notes");
+    }
+
+    private String runAudit() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        Main.runCommand(
+                new Console(
+                        InputStream.nullInputStream(),
+                        new PrintStream(output, true, StandardCharsets.UTF_8),
+                        System.err),
+                new String[] {"audit", "--output=json", "--dir=" + directory.resolve("cluster")});
+        return new ObjectMapper().readTree(output.toByteArray()).toString();
+    }
+
     private void mountImage(Path image) throws IOException {
         Path target = Files.createDirectory(directory.resolve("mount"));
         // Without discard, the blocks of a deleted file keep their bytes in the image.
@@ -157,14 +211,18 @@ class PhysicalErasureIT {
 
     private void startCluster() throws IOException {
         cluster.start();
+        createCustomers();
+        // A replica that is killed next must hold the records.
+        ClusterExtension.waitUntil("all replicas have logged both customers", this::isStoredOnAllSourceNodes);
+    }
+
+    private void createCustomers() {
         client = cluster.openClient("eu-1", Role.ADMIN);
         for (int customer : List.of(MOVED, RESIDENT)) {
             callWithRetries(() -> client.asBlocking()
                     .createCustomer(getCustomerId(customer), "eu-1", RequestOptions.withIdempotencyKey("create")));
             putRecord(customer, "profile", 1);
         }
-        // A replica that is killed next must hold the records.
-        ClusterExtension.waitUntil("all replicas have logged both customers", this::isStoredOnAllSourceNodes);
     }
 
     private boolean isStoredOnAllSourceNodes() {
