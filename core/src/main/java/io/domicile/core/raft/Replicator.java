@@ -61,9 +61,6 @@ final class Replicator {
     private long windowBaseIndex;
 
     /** The last entry that was sent as bulk traffic. */
-    private long bulkIndex;
-
-    /** The last entry that was bulk traffic because of its own size, or that of its backlog. */
     private long largeEntryIndex;
 
     private long lastHintIndex = -1;
@@ -497,10 +494,9 @@ final class Replicator {
         long windowBytes = getWindowBytes();
         while (nextIndex <= entries.getLastIndex()
                 && sentBytes < limitBytes
-                && (entries.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes || mayFollowLargeEntry(entries))) {
+                && entries.countBytes(windowBaseIndex, nextIndex - 1) < windowBytes) {
             boolean isLarge = isNextAppendBulk(entries);
-            boolean isBulk = isLarge || mayFollowLargeEntry(entries);
-            if (!isBulk && isLargeEntryInFlight()) {
+            if (!isLarge && isLargeEntryInFlight()) {
                 break;
             }
             if (isLarge && isLagging() && transport.mustPauseCatchUp(replica, log.getLastMembership())) {
@@ -513,9 +509,8 @@ final class Replicator {
                 nextIndex++;
             } while (nextIndex <= entries.getLastIndex()
                     && entries.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
-            if (isBulk) {
-                bulkIndex = nextIndex - 1;
-                largeEntryIndex = isLarge ? bulkIndex : largeEntryIndex;
+            if (isLarge) {
+                largeEntryIndex = nextIndex - 1;
                 transport.sendBulkAppend(replica, append, entries, nextIndex - 1);
             } else {
                 transport.sendAppend(replica, append, entries, nextIndex - 1, batchesAppends ? slackMillis : 0);
@@ -537,16 +532,6 @@ final class Replicator {
                         > (long) LARGE_ENTRY_CHUNKS * settings.chunkBytes();
     }
 
-    /**
-     * Up to a chunk of new entries follows an unacknowledged large one as bulk traffic, beyond the window. They then commit
-     * with it, instead of a round trip and a sync later.
-     */
-    private boolean mayFollowLargeEntry(EntryRange entries) {
-        return Math.max(matchIndex, log.getCommitIndex()) < largeEntryIndex
-                && largeEntryIndex < nextIndex
-                && entries.countBytes(largeEntryIndex, nextIndex) <= settings.chunkBytes();
-    }
-
     private long getWindowBytes() {
         boolean isSlowBacklog = isLagging() && clock.getRecentMillis() < slowLinkUntilMillis;
         long windowBytes = (isSlowBacklog ? 1L : WINDOW_CHUNKS) * settings.chunkBytes();
@@ -561,7 +546,7 @@ final class Replicator {
 
     /** Until the follower has acknowledged a large entry, an ordinary append could overtake it, and would be rejected. */
     private boolean isLargeEntryInFlight() {
-        return matchIndex < bulkIndex && bulkIndex < nextIndex;
+        return matchIndex < largeEntryIndex && largeEntryIndex < nextIndex;
     }
 
     private void sendEmptyAppend() {

@@ -7,15 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** An entry whose payload is a word. It is encoded as an index into a table, so that its size does not depend on the word. */
+/** An entry whose payload is a word. It is encoded as an index into a table, so that all entries have the same size. */
 record TestEntry(long term, String payload, Membership membership) implements LogEntry {
     static final int SIZE_BYTES = 10;
 
     /** The payload of the entries that Raft itself proposes. */
     static final String CONTROL_PAYLOAD = "-";
-
-    /** The payload of an entry that fills the window by itself. */
-    private static final String LARGE_PAYLOAD = "large";
 
     private static final CopyOnWriteArrayList<TestEntry> ENCODED_ENTRIES = new CopyOnWriteArrayList<>();
 
@@ -49,7 +46,7 @@ record TestEntry(long term, String payload, Membership membership) implements Lo
 
     @Override
     public int getSizeBytes() {
-        return payload.equals(LARGE_PAYLOAD) ? Replicator.WINDOW_CHUNKS * SIZE_BYTES : SIZE_BYTES;
+        return SIZE_BYTES;
     }
 
     @Override
