@@ -136,6 +136,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/KeepHome"
+        - $ref: "#/components/parameters/TimeToLive"
       requestBody:
         required: true
         description: The value, at most 4 MiB.
@@ -602,6 +603,11 @@ components:
       in: query
       description: For batch jobs. The request counts neither for nor against a re-home that follows traffic.
       schema: {type: boolean, default: false}
+    TimeToLive:
+      name: ttl_seconds
+      in: query
+      description: The record is deleted after this time.
+      schema: {type: integer, format: int64, minimum: 1}
     Prefix:
       name: prefix
       in: query
@@ -966,6 +972,8 @@ components:
         if_version: {type: integer, format: int64, minimum: 0}
         if_absent: {type: boolean, description: True or absent; false is invalid_argument.}
         if_present: {type: boolean, description: True or absent; false is invalid_argument.}
+        ttl_seconds: {type: integer, format: int64, minimum: 1, description: The record of a put is deleted after this time.}
+        expires_at: {type: string, format: date-time, description: The record of a put is deleted at this time.}
     TransactionResult:
       type: object
       required: [version, results, jurisdiction]
@@ -1064,6 +1072,7 @@ components:
         key: {type: string}
         version: {type: integer, format: int64}
         value_base64: {type: string, contentEncoding: base64, description: Absent for a deletion.}
+        expires_at: {type: string, format: date-time, description: When the record is deleted.}
     ScanPage:
       type: object
       required: [records, cursor, jurisdiction]
@@ -1080,6 +1089,7 @@ components:
         key: {type: string}
         version: {type: integer, format: int64}
         value_base64: {type: string, contentEncoding: base64, description: Absent with keys_only.}
+        expires_at: {type: string, format: date-time, description: When the record is deleted.}
     Move:
       type: object
       required: [move_id, state, waiting_for]

@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.protocol.Digest;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,8 +24,9 @@ public sealed interface FeedEvent {
      * A put or a deletion.
      *
      * @param value empty for a deletion
+     * @param deadline when the record expires; a later change then deletes it
      */
-    record Mutation(Contents key, Optional<Contents> value, long version) {}
+    record Mutation(Contents key, Optional<Contents> value, long version, Optional<Instant> deadline) {}
 
     /**
      * A transaction across customers.

@@ -3,6 +3,7 @@ package io.domicile.client;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.client.internal.FeedCollector;
 import io.domicile.client.internal.FeedPosition;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -160,7 +161,8 @@ final class FeedReader implements FeedCollector.Sender {
                 .map(mutation -> new FeedEvent.Mutation(
                         Contents.wrap(mutation.getKey()),
                         mutation.getDeleted() ? Optional.empty() : Optional.of(Contents.wrap(mutation.getValue())),
-                        mutation.getVersion() != 0 ? mutation.getVersion() : event.getVersion()))
+                        mutation.getVersion() != 0 ? mutation.getVersion() : event.getVersion(),
+                        Deadlines.findDeadline(mutation.getExpiresAtMillis())))
                 .toList();
     }
 

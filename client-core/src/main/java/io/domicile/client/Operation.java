@@ -7,19 +7,24 @@ import static com.google.protobuf.CodedOutputStream.computeSInt64Size;
 import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
 import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
 import static io.domicile.protocol.wire.Operation.AMOUNT_FIELD_NUMBER;
+import static io.domicile.protocol.wire.Operation.DEADLINE_MILLIS_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.IF_ABSENT_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.IF_PRESENT_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.IF_VERSION_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.KEY_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.MIN_FIELD_NUMBER;
+import static io.domicile.protocol.wire.Operation.TTL_SECONDS_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.TYPE_FIELD_NUMBER;
 import static io.domicile.protocol.wire.Operation.VALUE_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RequestValidator;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.OperationType;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +36,25 @@ public final class Operation {
     private final long amount;
     private final OptionalLong min;
     private final Condition condition;
+    private final long ttlSeconds;
+    private final long deadlineMillis;
     private final int encodedBytes;
 
     private Operation(OperationType type, String key, ByteString value, long amount, OptionalLong min) {
-        this(type, Contents.encodeUtf8(key), value, amount, min, Condition.NONE);
+        this(type, Contents.encodeUtf8(key), value, amount, min, Condition.NONE, 0, 0);
     }
 
     private Operation(
-            OperationType type, ByteString key, ByteString value, long amount, OptionalLong min, Condition condition) {
+            OperationType type,
+            ByteString key,
+            ByteString value,
+            long amount,
+            OptionalLong min,
+            Condition condition,
+            long ttlSeconds,
+            long deadlineMillis) {
+        this.ttlSeconds = ttlSeconds;
+        this.deadlineMillis = deadlineMillis;
         this.type = type;
         this.key = key;
         this.value = value;
@@ -79,7 +95,33 @@ public final class Operation {
 
     /** Returns this operation with {@code condition} instead of any earlier one. */
     public Operation withCondition(Condition condition) {
-        return new Operation(type, key, value, amount, min, condition);
+        return new Operation(type, key, value, amount, min, condition, ttlSeconds, deadlineMillis);
+    }
+
+    /**
+     * Returns this put with a record that is deleted after {@code timeToLive}, rounded up to whole seconds. A later put replaces the
+     * deadline, and an add keeps it.
+     *
+     * @throws DomicileException {@code invalid_argument} unless this is a put, and the time is positive and at most 100 years
+     */
+    public Operation withTimeToLive(Duration timeToLive) {
+        boolean roundsUp = timeToLive.getNano() > 0 && timeToLive.getSeconds() <= Limits.MAX_TTL_SECONDS;
+        return withExpiry(timeToLive.getSeconds() + (roundsUp ? 1 : 0), 0);
+    }
+
+    /** Like {@link #withTimeToLive}, for a time in the years 1970 to 9999, which may have passed. */
+    public Operation withDeadline(Instant deadline) {
+        boolean isInRange = !deadline.isBefore(Instant.EPOCH)
+                && !deadline.isAfter(Instant.ofEpochMilli(Limits.MAX_DEADLINE_MILLIS));
+        return withExpiry(0, isInRange ? Math.max(1, deadline.toEpochMilli()) : -1);
+    }
+
+    private Operation withExpiry(long newTtlSeconds, long newDeadlineMillis) {
+        Failure failure = RequestValidator.validateExpiry(type, newTtlSeconds, newDeadlineMillis);
+        if (failure != null) {
+            throw new DomicileException(failure, RequestTrace.NOT_SENT);
+        }
+        return new Operation(type, key, value, amount, min, condition, newTtlSeconds, newDeadlineMillis);
     }
 
     /** Returns the size of the operation in a request. */
@@ -120,6 +162,8 @@ public final class Operation {
         if (min.isPresent()) {
             writer.writeOptionalVarint(MIN_FIELD_NUMBER, encodeZigZag64(min.getAsLong()));
         }
+        writer.writeVarint(TTL_SECONDS_FIELD_NUMBER, ttlSeconds);
+        writer.writeVarint(DEADLINE_MILLIS_FIELD_NUMBER, deadlineMillis);
     }
 
     private int computeEncodedBytes() {
@@ -131,6 +175,8 @@ public final class Operation {
                 + (condition.absent() ? computeBoolSize(IF_ABSENT_FIELD_NUMBER, true) : 0)
                 + (condition.present() ? computeBoolSize(IF_PRESENT_FIELD_NUMBER, true) : 0)
                 + (amount == 0 ? 0 : computeSInt64Size(AMOUNT_FIELD_NUMBER, amount))
+                + (ttlSeconds == 0 ? 0 : computeUInt64Size(TTL_SECONDS_FIELD_NUMBER, ttlSeconds))
+                + (deadlineMillis == 0 ? 0 : computeUInt64Size(DEADLINE_MILLIS_FIELD_NUMBER, deadlineMillis))
                 + (min.isEmpty() ? 0 : computeSInt64Size(MIN_FIELD_NUMBER, min.getAsLong()));
     }
 

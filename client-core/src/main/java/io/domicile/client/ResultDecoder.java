@@ -5,6 +5,7 @@ import io.domicile.client.internal.Call;
 import io.domicile.client.internal.RecordTable;
 import io.domicile.client.internal.ResponseView;
 import io.domicile.client.internal.SharedTopology;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
@@ -91,7 +92,10 @@ final class ResultDecoder {
         List<ScanPage.Entry> records = new ArrayList<>(table.getCount());
         for (int index = 0; index < table.getCount(); index++) {
             records.add(new ScanPage.Entry(
-                    copyContents(table.getKey(index)), table.getVersion(index), copyContents(table.getValue(index))));
+                    copyContents(table.getKey(index)),
+                    table.getVersion(index),
+                    copyContents(table.getValue(index)),
+                    Deadlines.findDeadline(table.getExpiresAtMillis(index))));
         }
         Optional<ScanQuery> nextQuery = response.getHasMore()
                 ? Optional.of(query.withAfterKey(records.get(records.size() - 1).key()))

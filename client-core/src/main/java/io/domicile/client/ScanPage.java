@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,6 +10,10 @@ import java.util.Optional;
  * @param nextQuery the query for the next page; empty after the last page
  */
 public record ScanPage(List<Entry> records, Optional<ScanQuery> nextQuery, String jurisdiction, RequestTrace trace) {
-    /** A record. Its value is empty if the query asked for keys only. */
-    public record Entry(Contents key, long version, Contents value) {}
+    /** A record. Its value is empty if the query asked for keys only. It is deleted at its {@code deadline}. */
+    public record Entry(Contents key, long version, Contents value, Optional<Instant> deadline) {
+        public Entry(Contents key, long version, Contents value) {
+            this(key, version, value, Optional.empty());
+        }
+    }
 }

@@ -171,6 +171,7 @@ public final class Shard {
             components.cachePrefill.tick();
             components.moveDriver.tick();
             components.readIndexes.tick();
+            components.expirySweeper.tick();
         }
         if (components.session.isOpen()) {
             components.purger.tick();

@@ -1,6 +1,7 @@
 package io.domicile.core;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.expiry.ExpirySweeper;
 import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
@@ -107,6 +108,7 @@ final class ShardComponents {
     final CatchUp catchUp;
     final Scrubber scrubber;
     final CachePrefill cachePrefill;
+    final ExpirySweeper expirySweeper;
     final MoveDriver moveDriver;
     final Locator locator;
     final BorderInbox borderInbox;
@@ -197,6 +199,8 @@ final class ShardComponents {
                 localShard, settings, clock, random, counters, health, loopScheduler, partitions, customers);
         Router router =
                 new Router(settings, clock, counters, partitions, customers, waitList, heartbeats, loopScheduler);
+        expirySweeper = new ExpirySweeper(
+                clock, hybridClock.getMedianClock(), counters, health, loopScheduler, customers, router);
         border = new Border(localShard, counters, network, incarnations);
         witnesses = new Witnesses(
                 localShard,

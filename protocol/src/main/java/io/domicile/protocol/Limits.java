@@ -110,5 +110,11 @@ public final class Limits {
     /** One order to recover a jurisdiction repeats at most this many erasures. */
     public static final int MAX_REPEATED_ERASURES = 1_000_000;
 
+    /** 100 years. */
+    public static final long MAX_TTL_SECONDS = 36_500L * 24 * 3_600;
+
+    /** The end of the year 9999. */
+    public static final long MAX_DEADLINE_MILLIS = 253_402_300_799_999L;
+
     private Limits() {}
 }

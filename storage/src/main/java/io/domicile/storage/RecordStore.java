@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -265,6 +266,12 @@ public interface RecordStore extends AutoCloseable {
 
     /** Lists at most {@code limit} customers from {@code first} to {@code last} inclusive, in digest order. */
     List<IndexEntry> listCustomers(Digest first, Digest last, int limit);
+
+    /**
+     * Visits the headers from {@code first} on in digest order, without I/O, until {@code visitor} returns false. Only their numbers
+     * are set. The visitor must not call the store.
+     */
+    void visitHeaders(Digest first, BiPredicate<Digest, HeaderView> visitor);
 
     /** Returns the customers whose header has {@code has_unfinished_moves}. The set is valid until the next change. */
     NavigableSet<Digest> getCustomersWithUnfinishedMoves();

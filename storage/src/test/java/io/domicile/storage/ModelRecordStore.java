@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -318,6 +319,15 @@ public final class ModelRecordStore implements RecordStore {
     @Override
     public void removeCustomers(Digest first, Digest last) {
         customers.keySet().removeIf(digest -> digest.compareTo(first) >= 0 && digest.compareTo(last) <= 0);
+    }
+
+    @Override
+    public void visitHeaders(Digest first, BiPredicate<Digest, HeaderView> visitor) {
+        for (var entry : customers.tailMap(first, true).entrySet()) {
+            if (!visitor.test(entry.getKey(), new HeaderView().copyFrom(entry.getValue().header))) {
+                return;
+            }
+        }
     }
 
     @Override

@@ -3,10 +3,13 @@ package io.domicile.cli.data;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.client.Contents;
-import io.domicile.client.WriteResult;
+import io.domicile.client.Operation;
+import io.domicile.client.TransactionResult;
 import io.domicile.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +35,9 @@ public final class PutCommand implements Callable<Integer> {
     @Option(names = "--file", paramLabel = "FILE", description = "Take the value's bytes from a file; - for stdin.")
     private @Nullable Path valueFile;
 
+    @Option(names = "--ttl", paramLabel = "SECONDS", description = "Delete the record after this time.")
+    private @Nullable Long ttlSeconds;
+
     @Mixin
     private ConditionOptions condition;
 
@@ -44,9 +50,11 @@ public final class PutCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Contents value = readValue();
-        WriteResult result = customer.sendRequest(client ->
-                client.put(customer.id, key, value, condition.createCondition(), idempotency.createRequestOptions()));
+        Operation put = Operation.put(key, readValue()).withCondition(condition.createCondition());
+        List<Operation> operations =
+                List.of(ttlSeconds == null ? put : put.withTimeToLive(Duration.ofSeconds(ttlSeconds)));
+        TransactionResult result = customer.sendRequest(
+                client -> client.transact(customer.id, operations, idempotency.createRequestOptions()));
         new WriteOutput(result.version()).print(console);
         return ExitCode.OK;
     }

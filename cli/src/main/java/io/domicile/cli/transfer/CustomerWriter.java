@@ -2,11 +2,14 @@ package io.domicile.cli.transfer;
 
 import com.google.protobuf.ByteString;
 import io.domicile.client.Placement;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Optional;
 
 /** Writes the {@link RecordLine}s of one exported customer. */
 final class CustomerWriter {
@@ -37,19 +40,23 @@ final class CustomerWriter {
     /** A customer who is pinned or has no record gets a line without a key. */
     void writeCustomer(RecordSource records) throws IOException {
         if (home.pinned()) {
-            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, true));
+            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null, true));
         }
         records.writeRecords(this);
         if (byteCount == 0) {
-            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null));
+            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null, null));
         }
     }
 
     void writeRecord(StoredRecord record) throws IOException {
-        writeRecord(record.getKey(), record.getValue(), record.getVersion());
+        writeRecord(
+                record.getKey(),
+                record.getValue(),
+                record.getVersion(),
+                Deadlines.findDeadline(record.getExpiresAtMillis()));
     }
 
-    void writeRecord(ByteString key, ByteString value, long version) throws IOException {
+    void writeRecord(ByteString key, ByteString value, long version, Optional<Instant> deadline) throws IOException {
         boolean isText = value.isValidUtf8();
         writeLine(new RecordLine(
                 customerId,
@@ -58,6 +65,7 @@ final class CustomerWriter {
                 isText ? value.toStringUtf8() : null,
                 isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
                 version,
+                deadline.map(Instant::toString).orElse(null),
                 null));
         recordCount++;
     }

@@ -212,7 +212,11 @@ final class Exporter {
             }
             return encodeCustomer(customerId, new CustomerWriter.Home(client.locate(customerId)), writer -> {
                 for (ScanPage.Entry entry : page.records()) {
-                    writer.writeRecord(entry.key().toByteString(), entry.value().toByteString(), entry.version());
+                    writer.writeRecord(
+                            entry.key().toByteString(),
+                            entry.value().toByteString(),
+                            entry.version(),
+                            entry.deadline());
                 }
             });
         });

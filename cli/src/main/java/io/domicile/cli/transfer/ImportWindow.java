@@ -10,6 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
 import io.domicile.protocol.Limits;
 import io.domicile.server.json.InvalidJsonException;
+import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -153,7 +154,14 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         requireSize("key", Contents.ofUtf8(key), Limits.MAX_KEY_BYTES);
         Contents value = decodeValue(fields);
         requireSize("value", value, Limits.MAX_VALUE_BYTES);
-        return new Entry(target, line.number(), key, Operation.put(key, value), value.size());
+        Operation put = Operation.put(key, value);
+        String expiresAt = fields.expiresAt();
+        return new Entry(
+                target,
+                line.number(),
+                key,
+                expiresAt == null ? put : put.withDeadline(OperationJson.parseDeadline(expiresAt)),
+                value.size());
     }
 
     /** Database shells print a JSON array with one element per line. */

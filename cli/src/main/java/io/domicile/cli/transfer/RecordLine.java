@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param home where a missing customer is created; the line is never sent to another jurisdiction than this region's
  * @param value UTF-8 text
  * @param version written by an export and ignored by an import, because the cluster assigns versions
+ * @param expiresAt the deadline of the record, in RFC 3339 format
  * @param pinned if true, the customer is pinned to {@code home}
  */
 @RefusesNull(except = {"value", "value_base64", "version", "pinned"})
@@ -21,6 +22,7 @@ record RecordLine(
         @Nullable String value,
         @Nullable String valueBase64,
         @Nullable Long version,
+        @Nullable String expiresAt,
         @Nullable Boolean pinned) {
     /** Omits the contents. */
     @Override

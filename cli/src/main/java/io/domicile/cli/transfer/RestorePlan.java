@@ -5,6 +5,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -112,7 +113,8 @@ final class RestorePlan implements Closeable {
                         .build());
             } else {
                 StoredRecord earlier = takeRestored(restored);
-                if (!earlier.getValue().equals(record.getValue())) {
+                if (!earlier.getValue().equals(record.getValue())
+                        || earlier.getExpiresAtMillis() != record.getExpiresAtMillis()) {
                     visitor.accept(createPut(earlier));
                 }
             }
@@ -142,6 +144,7 @@ final class RestorePlan implements Closeable {
                 .setType(OperationType.OPERATION_TYPE_PUT)
                 .setKey(record.getKey())
                 .setValue(record.getValue())
+                .setDeadlineMillis(Deadlines.decodeDeadline(record.getExpiresAtMillis()))
                 .build();
     }
 

@@ -17,6 +17,7 @@ public final class RecordTable {
     private static final int SCAN_KEY_TAG = (StoredRecord.KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int SCAN_VALUE_TAG = (StoredRecord.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int SCAN_VERSION_TAG = (StoredRecord.VERSION_FIELD_NUMBER << 3) | VARINT;
+    private static final int SCAN_EXPIRY_TAG = (StoredRecord.EXPIRES_AT_MILLIS_FIELD_NUMBER << 3) | VARINT;
     private static final int RESULT_VALUE_TAG = (OperationResult.VALUE_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int RESULT_VERSION_TAG = (OperationResult.VERSION_FIELD_NUMBER << 3) | VARINT;
 
@@ -24,7 +25,8 @@ public final class RecordTable {
     private static final int VERSION = 0;
     private static final int KEY_RANGE = 1;
     private static final int VALUE_RANGE = 2;
-    private static final int ROW_LENGTH = 3;
+    private static final int EXPIRY = 3;
+    private static final int ROW_LENGTH = 4;
 
     private static final int INITIAL_LENGTH = 16 * ROW_LENGTH;
     private static final int MAX_RETAINED_LENGTH = 256 * ROW_LENGTH;
@@ -72,6 +74,10 @@ public final class RecordTable {
         return getField(index, VERSION);
     }
 
+    public long getExpiresAtMillis(int index) {
+        return getField(index, EXPIRY);
+    }
+
     /** Returns a read-only buffer whose remaining bytes are the key, until the next call on any table of the thread. */
     public ByteBuffer getKey(int index) {
         return selectRange(getField(index, KEY_RANGE), buffers.wrapArray(Objects.requireNonNull(array)).keys);
@@ -96,6 +102,7 @@ public final class RecordTable {
         int versionTag = isScan ? SCAN_VERSION_TAG : RESULT_VERSION_TAG;
         int valueTag = isScan ? SCAN_VALUE_TAG : RESULT_VALUE_TAG;
         long version = 0;
+        long expiry = 0;
         long keyRange = 0;
         long valueRange = 0;
         int outerLimit = reader.enterMessage();
@@ -107,6 +114,8 @@ public final class RecordTable {
                 valueRange = readRange(reader);
             } else if (tag == SCAN_KEY_TAG && isScan) {
                 keyRange = readRange(reader);
+            } else if (tag == SCAN_EXPIRY_TAG && isScan) {
+                expiry = reader.readVarint();
             } else {
                 reader.skipField(tag);
             }
@@ -117,6 +126,7 @@ public final class RecordTable {
             rows = Arrays.copyOf(rows, Math.max(INITIAL_LENGTH, 2 * offset));
         }
         rows[offset + VERSION] = version;
+        rows[offset + EXPIRY] = expiry;
         rows[offset + KEY_RANGE] = keyRange;
         rows[offset + VALUE_RANGE] = valueRange;
     }

@@ -246,6 +246,7 @@ final class Transfer {
                     .setWatermarkMillis(header.getWatermarkMillis())
                     .setLatestRequestMillis(header.getLatestRequestMillis())
                     .setRequestOffsetMillis(header.getRequestOffsetMillis())
+                    .setFirstDeadlineMillis(header.getFirstDeadlineMillis())
                     .setCommitTime(header.getCommitTime()));
         }
         return chunk.build();

@@ -3,6 +3,7 @@ package io.domicile.core.partition;
 import com.google.protobuf.ByteString;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Customers {
     /** The changes that a shard retains for all its damaged customers together. */
     private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+    private static final long JOURNAL_CLEANUP_DELAY_MILLIS = 1_000;
 
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -60,6 +64,7 @@ public final class Customers {
     private final HeaderView storedHeader = new HeaderView();
     private long retainedBytes;
     private boolean hasNewRepair;
+    private long firstCleanupMillis;
 
     private record OpenImport(int generation, RecordStore.Import records, boolean isDelta) {}
 
@@ -220,6 +225,27 @@ public final class Customers {
         return result;
     }
 
+    /** Returns the earliest {@link #computeCleanupMillis} of the headers that were stored since the last call, or 0. */
+    public long pollFirstCleanupMillis() {
+        long result = firstCleanupMillis;
+        firstCleanupMillis = 0;
+        return result;
+    }
+
+    /** Returns the wall time at which a record or the journal of an idle customer expires, or 0. */
+    public static long computeCleanupMillis(HeaderView header) {
+        long journalMillis = 0;
+        if (header.getJournalExpiryMillis() != 0) {
+            long remainingMillis = header.getJournalExpiryMillis() - header.getWatermarkMillis();
+            // The watermark advances by a lower bound of the elapsed time.
+            journalMillis = TimeUnit.MICROSECONDS.toMillis(header.getCommitTime())
+                    + remainingMillis
+                    + remainingMillis / 8
+                    + JOURNAL_CLEANUP_DELAY_MILLIS;
+        }
+        return Deadlines.selectEarlier(header.getFirstDeadlineMillis(), journalMillis);
+    }
+
     /** Without a {@code base}, the export reads every record. */
     public Export openExport(Digest digest, Export.@Nullable Base base) {
         return addObserver(digest, new Export(this, digest, base));
@@ -278,7 +304,7 @@ public final class Customers {
             throw new IllegalStateException("customer " + digest + " has no import of the header's generation");
         }
         forgetRecords(digest);
-        steadyClock.observeReading(header.getClockReading());
+        observeHeader(storedHeader.copyFrom(header));
         open.records().install(header);
     }
 
@@ -329,6 +355,7 @@ public final class Customers {
 
     /** Like {@link #apply}, but also stores the journal record that {@code committed} asks for. */
     void applyWithJournal(HeaderView previous, ChangeView committed) {
+        committed.getHeader().setJournalExpiryMillis(JournalWriter.computeExpiryMillis(previous, committed));
         if (committed.getJournalRetentionSeconds() == 0) {
             apply(committed);
         } else {
@@ -359,8 +386,13 @@ public final class Customers {
                 retainedBytes += damage.getRetainedBytes();
             }
         }
-        steadyClock.observeReading(header.getClockReading());
+        observeHeader(header);
         store.apply(change);
+    }
+
+    private void observeHeader(HeaderView header) {
+        steadyClock.observeReading(header.getClockReading());
+        firstCleanupMillis = Deadlines.selectEarlier(firstCleanupMillis, computeCleanupMillis(header));
     }
 
     void removeRange(Digest first, Digest last) {

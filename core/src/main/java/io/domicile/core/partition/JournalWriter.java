@@ -30,15 +30,28 @@ final class JournalWriter {
         key.putLong(SystemKeys.JOURNAL_TIME_OFFSET, header.getCommitTime());
         record.getKey().wrap(key.array());
         record.getValue().wrap(valueWriter.getSlice());
-        // The watermark follows a monotonic clock, which may be up to 10% fast.
-        long retentionMillis = change.getJournalRetentionSeconds() * 1_100L;
         // A delta needs a version above that of the preceding header.
         boolean raisesVersion = !change.isClear() && header.getVersion() > previous.getVersion();
-        record.setMetadata(
-                header.getVersion() + (raisesVersion ? 0 : 1), false, header.getWatermarkMillis() + retentionMillis);
+        record.setMetadata(header.getVersion() + (raisesVersion ? 0 : 1), false, computeRecordExpiryMillis(change));
         change.writeWithMutation(changeWriter, record);
         extendedChange.wrap(changeWriter.getSlice()).getHeader().copyFrom(header);
         return extendedChange;
+    }
+
+    /** Returns the {@code journal_expiry_millis} after {@code change}. */
+    static long computeExpiryMillis(HeaderView previous, ChangeView change) {
+        if (change.isClear()) {
+            return 0;
+        }
+        long expiryMillis = change.getJournalRetentionSeconds() != 0 && change.hasMutations()
+                ? Math.max(previous.getJournalExpiryMillis(), computeRecordExpiryMillis(change))
+                : previous.getJournalExpiryMillis();
+        return expiryMillis > change.getHeader().getWatermarkMillis() ? expiryMillis : 0;
+    }
+
+    private static long computeRecordExpiryMillis(ChangeView change) {
+        // The watermark follows a monotonic clock, which may be up to 10% fast.
+        return change.getHeader().getWatermarkMillis() + change.getJournalRetentionSeconds() * 1_100L;
     }
 
     /** Zeroes or drops the contents of the last change. */
@@ -69,7 +82,10 @@ final class JournalWriter {
     private void encodeMutations(ChangeView change, long version) {
         for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
             if (!SystemKeys.isSystemKey(each.getKey())) {
-                each.setMetadata(each.getVersion() == version ? 0 : each.getVersion(), each.isDeleted(), 0);
+                each.setMetadata(
+                        each.getVersion() == version ? 0 : each.getVersion(),
+                        each.isDeleted(),
+                        each.getExpiresAtMillis());
                 each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
             } else if (SystemKeys.isBackedUp(each.getKey())) {
                 valueWriter.writeBytes(JournalRecord.SYSTEM_KEYS_FIELD_NUMBER, each.getKey());

@@ -1,10 +1,12 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ExpiryContext;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.SteadyClock;
+import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The right to read a customer and to propose one change to it. The {@link Router} grants it to the confirmed leader of
  * the owning group, for the current call only. The placement is committed, because no change to it is pending.
  */
-public final class OwnedCustomer {
+public final class OwnedCustomer implements ExpiryContext {
     private final HeaderView header = new HeaderView();
     private long digestHigh;
     private long digestLow;
@@ -51,6 +53,7 @@ public final class OwnedCustomer {
     private boolean hasQuorum;
 
     private boolean needsQuorum;
+    private long waitedMillis;
 
     @SuppressWarnings("NullAway.Init") // The router calls readState and tryAcquire before it passes the object on.
     OwnedCustomer() {}
@@ -74,6 +77,33 @@ public final class OwnedCustomer {
         leader = confirmedLeader;
         return !getProposals().hasPlacementChange(digestHigh, digestLow)
                 && !(partition.hasHeldChanges() && partition.isHeld(getDigest()));
+    }
+
+    void setWaitedMillis(long newWaitedMillis) {
+        waitedMillis = newWaitedMillis;
+    }
+
+    /**
+     * It is the time of the task's arrival, so that records which keep expiring
+     * cannot delay it for ever. The records of a quarantined customer do not expire.
+     */
+    @Override
+    public long getExpiryCutoffMillis() {
+        return Customers.isServed(getPlacement()) ? getMedianClock().getWallMillis() - waitedMillis : 0;
+    }
+
+    @Override
+    public long getFirstDeadlineMillis() {
+        return getNextHeader().getFirstDeadlineMillis();
+    }
+
+    @Override
+    public long getTtlStartMillis() {
+        return getMedianClock().getUpperWallMillis();
+    }
+
+    public MedianClock getMedianClock() {
+        return customers.getHybridClock().getMedianClock();
     }
 
     void setRecordsLost(boolean lost) {
@@ -176,6 +206,7 @@ public final class OwnedCustomer {
                     : getProposals().getSequenceOffsets().selectOffset(leader, header.getClockReading(), clockReading);
             nextHeader
                     .setPlacement(null)
+                    .setJournalExpiryMillis(0)
                     .setVersion(computeBaseVersion(nextHeader.getVersion()))
                     .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
                     .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)

@@ -187,6 +187,7 @@ public final class Router {
     private boolean tryExecute(RoutedTask task, Leader leader) {
         OwnedCustomer customer = task.customer;
         customer.setHasQuorum(task.needsQuorum);
+        customer.setWaitedMillis(getWaitedMillis(task));
         try {
             if (!customer.tryAcquire(leader)) {
                 return false;

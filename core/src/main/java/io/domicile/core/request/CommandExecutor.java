@@ -1,5 +1,7 @@
 package io.domicile.core.request;
 
+import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
@@ -51,6 +53,7 @@ public final class CommandExecutor {
     private final WriteExecutor writes;
     private final ControlExecutor controls;
     private final AuditExecutor audits;
+    private final RecordExpirer expirer;
 
     public CommandExecutor(
             LocalShard localShard,
@@ -88,6 +91,7 @@ public final class CommandExecutor {
                 new PartExecutor(counters, incarnations),
                 responses);
         controls = new ControlExecutor(counters, store, incarnations);
+        expirer = new RecordExpirer(store, counters);
         audits = new AuditExecutor(store, incarnations);
     }
 
@@ -136,9 +140,14 @@ public final class CommandExecutor {
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
     boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
-        return request.computeReadLimit() > 0
-                ? executeWithReadLimit(customer, request, responder)
-                : executeCommand(customer, request, responder);
+        try {
+            return request.computeReadLimit() > 0
+                    ? executeWithReadLimit(customer, request, responder)
+                    : executeCommand(customer, request, responder);
+        } catch (ExpiredRecordException e) {
+            expirer.deleteRecords(customer, e.getKeys());
+            return false;
+        }
     }
 
     private boolean executeWithReadLimit(OwnedCustomer customer, RequestView request, Responder responder) {

@@ -1,12 +1,14 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.expiry.ExpiredRecordException;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -18,6 +20,7 @@ import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,11 @@ public final class ExportSessions {
     /** Writes the page that follows the request's cursor as a field of a {@link Response}. */
     void writePage(OwnedCustomer customer, RequestView request, ProtoWriter response) {
         ExportCursor cursor = request.getScan().parseExportCursor();
+        if (!cursor.hasBase()
+                && Deadlines.hasPassed(
+                        customer.getHeader().getFirstDeadlineMillis(), customer.getExpiryCutoffMillis())) {
+            throw new ExpiredRecordException(List.of());
+        }
         int resultOffset = response.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
         int pageOffset = response.beginPaddedMessage(ScanResult.EXPORT_PAGE_FIELD_NUMBER);
         Session session = findSession(customer.getDigest(), cursor);

@@ -60,7 +60,7 @@ final class ReadExecutor {
                 evaluateTransaction(customer, request, response);
             } else if (request.getScan().isExport()) {
                 exports.writePage(customer, request, response);
-            } else if (!scanPage.tryWritePage(request, response)) {
+            } else if (!scanPage.tryWritePage(request, customer.getExpiryCutoffMillis(), response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
                 return false;
@@ -103,7 +103,7 @@ final class ReadExecutor {
             return;
         }
         try {
-            scanPage.tryWritePage(request, responses.beginResponse());
+            scanPage.tryWritePage(request, 0, responses.beginResponse());
         } finally {
             responses.discardResponse();
         }
@@ -112,8 +112,8 @@ final class ReadExecutor {
     private void evaluateTransaction(OwnedCustomer customer, RequestView request, ProtoWriter response) {
         digestHigh = customer.getDigestHigh();
         digestLow = customer.getDigestLow();
-        Failure failure =
-                evaluator.evaluate(request, recordReader, customer.getHeader().getVersion(), response);
+        Failure failure = evaluator.evaluate(
+                customer, request, recordReader, customer.getHeader().getVersion(), response);
         if (failure != null) {
             response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
         }

@@ -6,10 +6,12 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
@@ -62,11 +64,15 @@ final class RestoreCommand {
         long version = change.getHeader().getVersion() + 1;
         change.getHeaderBuilder().setVersion(version).setPlacement(placement);
         part.getOperationsList()
-                .forEach(put -> change.addMutations(StoredRecord.newBuilder()
-                        .setKey(put.getKey())
-                        .setValue(put.getValue())
-                        .setDeleted(put.getType() == OperationType.OPERATION_TYPE_DELETE)
-                        .setVersion(version)));
+                .forEach(put -> Timers.addRecord(
+                        change,
+                        StoredRecord.newBuilder()
+                                .setKey(put.getKey())
+                                .setValue(put.getValue())
+                                .setDeleted(put.getType() == OperationType.OPERATION_TYPE_DELETE)
+                                .setExpiresAtMillis(Deadlines.encodeDeadline(put.getDeadlineMillis()))
+                                .setVersion(version)
+                                .build()));
         if (part.hasRestoredVersion() && part.getPreviousEpoch() == 0) {
             change.addMutations(
                     UndoneWrites.addRestore(findRestores(customer, change), part.getRestoredVersion(), version));

@@ -1,5 +1,9 @@
 package io.domicile.core.request;
 
+import com.google.protobuf.ByteString;
+import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.core.expiry.RecordExpirer;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
@@ -9,6 +13,8 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.ScanStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Encodes one page of a scan from applied state, in one step and therefore consistently. It is reusable. */
@@ -16,6 +22,8 @@ final class ScanPage {
     private final RecordStore store;
     private final Predicate<RecordView> visitor = this::addRecord;
     private ProtoWriter output = new ProtoWriter();
+    private final List<ByteString> expiredKeys = new ArrayList<>();
+    private long cutoffMillis;
     private boolean keysOnly;
     private int remainingCount;
     private long byteCount;
@@ -25,15 +33,28 @@ final class ScanPage {
         this.store = store;
     }
 
-    /** Writes the result of the request's scan as a field of a {@link Response}, or returns false if it must be repeated. */
-    boolean tryWritePage(RequestView request, ProtoWriter response) {
+    /**
+     * Writes the result of the request's scan as a field of a {@link Response}, or returns false if it must be repeated.
+     *
+     * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}
+     */
+    boolean tryWritePage(RequestView request, long expiryCutoffMillis, ProtoWriter response) {
+        cutoffMillis = expiryCutoffMillis;
         ScanView scan = request.getScan();
         output = response;
         keysOnly = scan.getKeysOnly();
         remainingCount = scan.getLimit();
         byteCount = 0;
         int resultOffset = output.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
-        ScanStatus status = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+        ScanStatus status;
+        try {
+            status = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
+            if (!expiredKeys.isEmpty()) {
+                throw new ExpiredRecordException(List.copyOf(expiredKeys));
+            }
+        } finally {
+            expiredKeys.clear();
+        }
         output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, status == ScanStatus.PAGE_FULL);
         output.endPaddedMessage(resultOffset);
         readByteCount += byteCount;
@@ -49,6 +70,11 @@ final class ScanPage {
         if (remainingCount == 0 || byteCount >= Limits.SCAN_PAGE_BYTES) {
             output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, true);
             return false;
+        }
+        if (Deadlines.hasPassed(Deadlines.decodeDeadline(record.getExpiresAtMillis()), cutoffMillis)) {
+            expiredKeys.add(record.getKey().toByteString());
+            byteCount += record.getValue().getLength();
+            return expiredKeys.size() < RecordExpirer.MAX_BATCH_SIZE;
         }
         remainingCount--;
         // Values count even when they are left out, because reading them occupies the shard.

@@ -1,6 +1,10 @@
 package io.domicile.core.request;
 
 import io.domicile.core.catalog.Catalog;
+import io.domicile.core.customer.ExpiryContext;
+import io.domicile.core.customer.Timers;
+import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -17,6 +21,8 @@ import io.domicile.storage.ReadLimitException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,17 +44,25 @@ final class TransactionEvaluator {
     private long version;
     private long resultBytes;
     private long readByteCount;
+    private long firstDeadlineMillis;
 
     /**
      * Writes the result as a field of a {@link Response}, or else writes nothing and returns the failure. The caller
      * ends each evaluation with {@link #clear}, also after an exception.
      *
      * @param resultVersion of the result, and of every record that the transaction writes
+     * @throws ExpiredRecordException if the result depends on an expired record
      */
     @Nullable
-    Failure evaluate(RequestView request, RecordReader reader, long resultVersion, ProtoWriter response) {
+    Failure evaluate(
+            ExpiryContext customer,
+            RequestView request,
+            RecordReader reader,
+            long resultVersion,
+            ProtoWriter response) {
         version = resultVersion;
         resultBytes = 0;
+        firstDeadlineMillis = request.isWrite() ? customer.getFirstDeadlineMillis() : 0;
         long initialReadByteCount = readByteCount;
         int initialLength = response.getLength();
         int maxResultBytes = request.hasPart() ? Limits.MAX_PART_BYTES : Limits.MAX_TRANSACTION_BYTES;
@@ -60,9 +74,20 @@ final class TransactionEvaluator {
         for (int index = 0; index < request.getOperationCount(); index++) {
             OperationView operation = request.getOperation(index);
             storedRecord.setNeedsValue(operation.needsValue());
-            RecordView current = operation.needsRecord() ? findRecord(reader, operation.getKey()) : null;
+            // An overwrite must find the timer of the old record.
+            RecordView current =
+                    operation.needsRecord() || firstDeadlineMillis != 0 ? findRecord(reader, operation.getKey()) : null;
+            long expiry = current == null ? 0 : current.getExpiresAtMillis();
+            if (expiry != 0
+                    && operation.needsRecord()
+                    && findMutation(operation.getKey()) == null
+                    && Deadlines.hasPassed(Deadlines.decodeDeadline(expiry), customer.getExpiryCutoffMillis())) {
+                throw new ExpiredRecordException(List.of(operation.getKey().toByteString()));
+            }
             // The store's limit misses the values of this transaction and of pending ones.
-            readByteCount += current == null ? 0 : current.getValue().getLength();
+            readByteCount += current == null || !operation.needsRecord()
+                    ? 0
+                    : current.getValue().getLength();
             if (request.computeReadLimit() > 0 && readByteCount - initialReadByteCount > request.computeReadLimit()) {
                 throw new ReadLimitException();
             }
@@ -74,6 +99,11 @@ final class TransactionEvaluator {
             }
             if (violation == null) {
                 violation = applyOperation(operation, current, response);
+            }
+            if (violation == null
+                    && operation.isMutation()
+                    && (expiry | operation.getTtlSeconds() | operation.getDeadlineMillis()) != 0) {
+                updateDeadline(customer, operation, Deadlines.decodeDeadline(expiry));
             }
             if (violation != null || resultBytes > maxResultBytes) {
                 response.truncate(initialLength);
@@ -91,6 +121,11 @@ final class TransactionEvaluator {
     /** Returns the size of the values that all evaluations have read, also for conditions. */
     long getReadByteCount() {
         return readByteCount;
+    }
+
+    /** Returns the header's {@code first_deadline_millis} after a successful evaluation of a write. */
+    long getFirstDeadlineMillis() {
+        return firstDeadlineMillis;
     }
 
     /** Returns the number of mutations of a successful evaluation, at most one per key. */
@@ -145,6 +180,24 @@ final class TransactionEvaluator {
             default -> writeResult(currentVersion, emptyValue, response);
         }
         return null;
+    }
+
+    /** Sets the deadline of the record that {@code operation} has mutated, and replaces its timer. Only an add keeps the old one. */
+    private void updateDeadline(ExpiryContext customer, OperationView operation, long oldMillis) {
+        long newMillis =
+                operation.getType() == OperationType.OPERATION_TYPE_ADD ? oldMillis : operation.getDeadlineMillis();
+        if (operation.getTtlSeconds() != 0) {
+            newMillis = customer.getTtlStartMillis() + TimeUnit.SECONDS.toMillis(operation.getTtlSeconds());
+        }
+        RecordView mutation = Objects.requireNonNull(findMutation(operation.getKey()));
+        mutation.setMetadata(version, mutation.isDeleted(), Deadlines.encodeDeadline(newMillis));
+        if (oldMillis != 0 && oldMillis != newMillis) {
+            addMutation(Timers.encodeKey(oldMillis, operation.getKey()), emptyValue, true);
+        }
+        if (newMillis != 0 && oldMillis != newMillis) {
+            addMutation(Timers.encodeKey(newMillis, operation.getKey()), emptyValue, false);
+            firstDeadlineMillis = Deadlines.selectEarlier(firstDeadlineMillis, newMillis);
+        }
     }
 
     private @Nullable String addAmount(OperationView operation, @Nullable RecordView current, ProtoWriter response) {

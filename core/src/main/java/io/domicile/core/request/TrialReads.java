@@ -2,6 +2,7 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
@@ -14,9 +15,13 @@ final class TrialReads {
 
     static void readRecords(RecordStore store, RequestView view) {
         RecordView record = new RecordView();
+        HeaderView header = new HeaderView();
+        boolean hasTimers = view.hasMutation()
+                && store.readHeader(view.getDigestHigh(), view.getDigestLow(), header)
+                && header.getFirstDeadlineMillis() != 0;
         for (int index = 0; index < view.getOperationCount(); index++) {
             OperationView operation = view.getOperation(index);
-            if (operation.needsRecord()) {
+            if (operation.needsRecord() || hasTimers) {
                 store.readRecord(
                         view.getDigestHigh(),
                         view.getDigestLow(),

@@ -244,7 +244,8 @@ final class WriteExecutor {
     private void executeTransaction(
             OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
         header.setVersion(header.getVersion() + 1);
-        Failure failure = evaluator.evaluate(request, customer::readLatestRecord, header.getVersion(), response);
+        Failure failure =
+                evaluator.evaluate(customer, request, customer::readLatestRecord, header.getVersion(), response);
         if (failure != null) {
             reportFailure(customer, request, failure, response, responder);
             return;
@@ -252,6 +253,7 @@ final class WriteExecutor {
         if (tryShedResult(request, response, responder)) {
             return;
         }
+        header.setFirstDeadlineMillis(evaluator.getFirstDeadlineMillis());
         encodeHeaderAndResult(customer, request, null, response);
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
@@ -272,11 +274,13 @@ final class WriteExecutor {
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
         Failure failure = parts.findFailure(customer, part);
-        failure =
-                failure != null ? failure : evaluator.evaluate(request, customer::readLatestRecord, version, response);
+        failure = failure != null
+                ? failure
+                : evaluator.evaluate(customer, request, customer::readLatestRecord, version, response);
         if (failure != null) {
             reportFailure(customer, request, failure, response, responder);
         } else if (!tryShedResult(request, response, responder)) {
+            header.setFirstDeadlineMillis(evaluator.getFirstDeadlineMillis());
             parts.updateHeader(customer, part, version, header);
             proposePart(customer, request, response, responder);
         }

@@ -20,6 +20,7 @@ public enum Counter {
     REQUESTS_RELAYED,
     REDIRECTS,
     RESIDENCE_FILTERS_SENT,
+    RECORDS_EXPIRED,
     FEED_EVENTS_SENT,
     /** The customers that a feed has visited because it starts with snapshots, or lags behind the recent changes. */
     FEED_CUSTOMERS_SCANNED,

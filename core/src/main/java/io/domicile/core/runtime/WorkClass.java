@@ -22,6 +22,9 @@ public enum WorkClass {
 
     MOVE(0.05),
     LISTING(0.05),
+
+    /** The deletion of expired records that no request reads. */
+    EXPIRY(0.05),
     /** The change feed must keep up with the writes of all three homes. */
     FEED(0.2),
 

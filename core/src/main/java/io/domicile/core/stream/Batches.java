@@ -1,5 +1,6 @@
 package io.domicile.core.stream;
 
+import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.ProtoReader;
@@ -38,7 +39,7 @@ public final class Batches {
                 int outerLimit = reader.enterMessage();
                 record.readFields(reader);
                 reader.exitMessage(outerLimit);
-                if (record.getKey().getLength() > Limits.MAX_KEY_BYTES
+                if (record.getKey().getLength() > Limits.MAX_KEY_BYTES + Timers.RECORD_KEY_OFFSET
                         || record.getValue().getLength() > MAX_VALUE_BYTES) {
                     return false;
                 }

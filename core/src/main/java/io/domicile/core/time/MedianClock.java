@@ -21,6 +21,7 @@ public final class MedianClock {
     private final int localRegion;
     private final Sample[] samplesByRegion = {new Sample(), new Sample(), new Sample()};
     private long medianOffsetMillis;
+    private int sampledRegionMask;
 
     public MedianClock(LocalClock clock, int localNodeId, int localRegion) {
         this.clock = clock;
@@ -31,6 +32,21 @@ public final class MedianClock {
     /** Returns the median as of {@link LocalClock#getRecentMillis}. It is near 0 until another region has sent a sample. */
     public long getWallMillis() {
         return clock.getRecentMillis() + medianOffsetMillis;
+    }
+
+    /**
+     * Returns the start of a time to live. Until all regions have sent a sample, the median can be that of one slow clock, so it is
+     * the fastest known clock instead.
+     */
+    public long getUpperWallMillis() {
+        if (sampledRegionMask == (1 << samplesByRegion.length) - 1) {
+            return getWallMillis();
+        }
+        long wallMillis = clock.getWallMillis();
+        for (Sample sample : samplesByRegion) {
+            wallMillis = Math.max(wallMillis, clock.getRecentMillis() + sample.offsetMillis);
+        }
+        return wallMillis;
     }
 
     /** Notes that a peer's wall clock has shown {@code wallMillis}, and samples the local one. */
@@ -47,6 +63,7 @@ public final class MedianClock {
     }
 
     private void addSample(int nodeId, int region, long wallMillis, long nowMillis) {
+        sampledRegionMask |= 1 << region;
         Sample sample = samplesByRegion[region];
         long offsetMillis = wallMillis - nowMillis;
         if (nodeId == sample.nodeId || offsetMillis < sample.offsetMillis || nowMillis >= sample.expiryMillis) {

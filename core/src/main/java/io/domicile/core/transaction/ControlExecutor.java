@@ -166,11 +166,11 @@ public final class ControlExecutor {
         for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
                 mutation != null;
                 mutation = intentCursor.readNextMutation()) {
-            long retentionMillis = mutation.getExpiresAtMillis();
+            // The expiry time of a stored result is relative.
+            long expiry = mutation.getExpiresAtMillis();
+            boolean isRelative = expiry != 0 && SystemKeys.isSystemKey(mutation.getKey());
             mutation.setMetadata(
-                    version,
-                    mutation.isDeleted(),
-                    retentionMillis == 0 ? 0 : header.getWatermarkMillis() + retentionMillis);
+                    version, mutation.isDeleted(), isRelative ? header.getWatermarkMillis() + expiry : expiry);
             mutation.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
             if (!SystemKeys.isSystemKey(mutation.getKey())) {
                 header.setVersion(nextVersion);

@@ -1,5 +1,6 @@
 package io.domicile.core.transaction;
 
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Work;
@@ -39,18 +40,14 @@ final class Works {
             work.clearFenceBallot();
         }
         if (work.getOpenDecisionCount() > 0) {
-            work.setCleanupTime(selectEarlier(work.getCleanupTime(), medianTime + CLEANUP_DELAY_MICROS));
+            work.setCleanupTime(Deadlines.selectEarlier(work.getCleanupTime(), medianTime + CLEANUP_DELAY_MICROS));
         } else if (work.getFenceBallot() != 0) {
-            work.setCleanupTime(selectEarlier(work.getCleanupTime(), medianTime + FENCE_HORIZON_MICROS));
+            work.setCleanupTime(Deadlines.selectEarlier(work.getCleanupTime(), medianTime + FENCE_HORIZON_MICROS));
         } else {
             work.clearCleanupTime();
         }
-        work.setDueTime(selectEarlier(work.getCleanupTime(), work.getIntent().getDueTime()));
+        work.setDueTime(
+                Deadlines.selectEarlier(work.getCleanupTime(), work.getIntent().getDueTime()));
         header.setWork(work.getDueTime() == 0 ? null : work.build());
-    }
-
-    /** A time of 0 means never. */
-    private static long selectEarlier(long time, long otherTime) {
-        return time == 0 || otherTime == 0 ? time + otherTime : Math.min(time, otherTime);
     }
 }

@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ExpiryContext;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -131,7 +132,8 @@ class TransactionEvaluatorTest {
         RequestView request = RequestView.copyOf(
                 Request.newBuilder().setTransaction(transaction).build());
         ProtoWriter response = new ProtoWriter();
-        Failure failure = evaluator.evaluate(request, this::readRecord, NEXT_VERSION, response);
+        Failure failure =
+                evaluator.evaluate(new FixedExpiryContext(0, 0, 0), request, this::readRecord, NEXT_VERSION, response);
         mutations = IntStream.range(0, evaluator.getMutationCount())
                 .mapToObj(index -> evaluator.getMutation(index).toMessage())
                 .toList();
@@ -150,4 +152,7 @@ class TransactionEvaluatorTest {
         }
         return record != null;
     }
+
+    private record FixedExpiryContext(long getFirstDeadlineMillis, long getExpiryCutoffMillis, long getTtlStartMillis)
+            implements ExpiryContext {}
 }

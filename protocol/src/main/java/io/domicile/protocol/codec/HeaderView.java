@@ -22,6 +22,8 @@ public final class HeaderView {
     private long requestOffsetMillis;
     private long clockReading;
     private long commitTime;
+    private long firstDeadlineMillis;
+    private long journalExpiryMillis;
     private int generation;
     private boolean hasUnfinishedMoves;
     private @Nullable Placement placement;
@@ -90,6 +92,24 @@ public final class HeaderView {
         return this;
     }
 
+    public long getFirstDeadlineMillis() {
+        return firstDeadlineMillis;
+    }
+
+    public HeaderView setFirstDeadlineMillis(long firstDeadlineMillis) {
+        this.firstDeadlineMillis = firstDeadlineMillis;
+        return this;
+    }
+
+    public long getJournalExpiryMillis() {
+        return journalExpiryMillis;
+    }
+
+    public HeaderView setJournalExpiryMillis(long journalExpiryMillis) {
+        this.journalExpiryMillis = journalExpiryMillis;
+        return this;
+    }
+
     public int getGeneration() {
         return generation;
     }
@@ -148,6 +168,8 @@ public final class HeaderView {
         hasUnfinishedMoves = other.hasUnfinishedMoves;
         placement = other.placement;
         commitTime = other.commitTime;
+        firstDeadlineMillis = other.firstDeadlineMillis;
+        journalExpiryMillis = other.journalExpiryMillis;
         work = other.work;
         return this;
     }
@@ -163,6 +185,8 @@ public final class HeaderView {
         hasUnfinishedMoves = header.getHasUnfinishedMoves();
         placement = header.hasPlacement() ? header.getPlacement() : null;
         commitTime = header.getCommitTime();
+        firstDeadlineMillis = header.getFirstDeadlineMillis();
+        journalExpiryMillis = header.getJournalExpiryMillis();
         work = header.hasWork() ? header.getWork() : null;
         return this;
     }
@@ -196,6 +220,10 @@ public final class HeaderView {
                 case (CustomerHeader.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
                 case (CustomerHeader.COMMIT_TIME_FIELD_NUMBER << 3) | FIXED64 -> commitTime = reader.readFixed64();
                 case (CustomerHeader.WORK_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> mergeWork(reader);
+                case (CustomerHeader.FIRST_DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    firstDeadlineMillis = reader.readVarint();
+                case (CustomerHeader.JOURNAL_EXPIRY_MILLIS_FIELD_NUMBER << 3) | VARINT ->
+                    journalExpiryMillis = reader.readVarint();
                 default -> reader.skipField(tag);
             }
         }
@@ -224,6 +252,8 @@ public final class HeaderView {
         if (work != null) {
             writer.writeMessage(CustomerHeader.WORK_FIELD_NUMBER, work);
         }
+        writer.writeVarint(CustomerHeader.FIRST_DEADLINE_MILLIS_FIELD_NUMBER, firstDeadlineMillis);
+        writer.writeVarint(CustomerHeader.JOURNAL_EXPIRY_MILLIS_FIELD_NUMBER, journalExpiryMillis);
         writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
     }
 
@@ -237,6 +267,8 @@ public final class HeaderView {
                 .setGeneration(generation)
                 .setHasUnfinishedMoves(hasUnfinishedMoves)
                 .setClockReading(clockReading)
+                .setFirstDeadlineMillis(firstDeadlineMillis)
+                .setJournalExpiryMillis(journalExpiryMillis)
                 .setCommitTime(commitTime);
         if (work != null) {
             header.setWork(work);

@@ -19,6 +19,8 @@ public final class OperationView {
     private long amount;
     private boolean hasMin;
     private long min;
+    private long ttlSeconds;
+    private long deadlineMillis;
 
     public OperationType getType() {
         OperationType type = OperationType.forNumber(typeNumber);
@@ -61,6 +63,14 @@ public final class OperationView {
         return min;
     }
 
+    public long getTtlSeconds() {
+        return ttlSeconds;
+    }
+
+    public long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
     /** An operation of an unknown type counts as a mutation. */
     public boolean isMutation() {
         return typeNumber != OperationType.OPERATION_TYPE_GET_VALUE
@@ -95,6 +105,8 @@ public final class OperationView {
         amount = 0;
         hasMin = false;
         min = 0;
+        ttlSeconds = 0;
+        deadlineMillis = 0;
     }
 
     void mergeFields(ProtoReader reader) {
@@ -126,6 +138,9 @@ public final class OperationView {
                     hasMin = true;
                     min = reader.readSint64();
                 }
+                case (Operation.TTL_SECONDS_FIELD_NUMBER << 3) | VARINT ->
+                    ttlSeconds = Integer.toUnsignedLong((int) reader.readVarint());
+                case (Operation.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 default -> reader.skipField(tag);
             }
         }

@@ -135,6 +135,9 @@ public final class RequestValidator {
                     operation.hasIfVersion() || operation.getIfPresent(),
                     operation.getIfAbsent());
             failure = failure != null ? failure : validateKey("record key", key);
+            if (failure == null && (operation.getTtlSeconds() | operation.getDeadlineMillis()) != 0) {
+                failure = validateExpiry(operation.getType(), operation.getTtlSeconds(), operation.getDeadlineMillis());
+            }
             if (failure != null) {
                 return addOperationIndex(failure, index);
             }
@@ -154,6 +157,7 @@ public final class RequestValidator {
         for (Operation put : restore.getOperationsList()) {
             boolean isDelete = put.getType() == OperationType.OPERATION_TYPE_DELETE
                     && put.getValue().isEmpty()
+                    && put.getDeadlineMillis() == 0
                     && restore.hasRestoredVersion();
             if ((put.getType() != OperationType.OPERATION_TYPE_PUT && !isDelete)
                     || put.getKey().isEmpty()
@@ -161,6 +165,10 @@ public final class RequestValidator {
                     || put.getIfAbsent()
                     || put.getIfPresent()) {
                 return reportInvalid("a restore takes only puts with a key and without a condition");
+            }
+            if (put.getTtlSeconds() != 0
+                    || Long.compareUnsigned(put.getDeadlineMillis(), Limits.MAX_DEADLINE_MILLIS) > 0) {
+                return reportInvalid("a restore takes no time to live, and no deadline after the year 9999");
             }
             Failure failure = put.getValue().size() > Limits.MAX_VALUE_BYTES
                     ? reportTooLarge("value", put.getValue().size(), Limits.MAX_VALUE_BYTES)
@@ -194,6 +202,21 @@ public final class RequestValidator {
             return reportTooLarge("record key", keyBytes, Limits.MAX_KEY_BYTES);
         }
         return keyBytes == 0 ? reportInvalid("the record key is empty") : null;
+    }
+
+    /** Checks an operation that has a time to live or a deadline. The absent one is 0. */
+    public static @Nullable Failure validateExpiry(OperationType type, long ttlSeconds, long deadlineMillis) {
+        if (type != OperationType.OPERATION_TYPE_PUT) {
+            return reportInvalid("only a put can have a time to live or a deadline");
+        } else if (ttlSeconds != 0 && deadlineMillis != 0) {
+            return reportInvalid("a put cannot have both a time to live and a deadline");
+        } else if (deadlineMillis < 0 || deadlineMillis > Limits.MAX_DEADLINE_MILLIS) {
+            return reportInvalid("the deadline must be in the years 1970 to 9999");
+        }
+        return deadlineMillis == 0 && (ttlSeconds < 1 || ttlSeconds > Limits.MAX_TTL_SECONDS)
+                ? reportInvalid(
+                        "the time to live must be from 1 to " + Limits.MAX_TTL_SECONDS + " seconds, not " + ttlSeconds)
+                : null;
     }
 
     private static @Nullable Failure validateScan(ScanView scan) {

@@ -138,7 +138,8 @@ enum Endpoint {
         return switch (this) {
             case SCAN -> List.of("prefix", "limit", "reverse", "keys_only", "cursor", "consistency", "keep_home");
             case GET_RECORD, TRANSACT, RUN_BATCH -> List.of("consistency", "keep_home");
-            case PUT_RECORD, DELETE_RECORD, TRANSACT_ACROSS -> List.of("keep_home");
+            case PUT_RECORD -> List.of("keep_home", "ttl_seconds");
+            case DELETE_RECORD, TRANSACT_ACROSS -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
             case READ_CHANGES -> List.of("cursor");
             case READ_CUSTOMER_CHANGES -> List.of("after_version");

@@ -165,7 +165,11 @@ final class Gateway implements RequestExecutor {
 
     private CompletableFuture<FullHttpResponse> putRecord(RequestHead head, byte[] body) {
         Contents value = Contents.wrap(UnsafeByteOperations.unsafeWrap(body));
-        return client.put(head.getCustomerId(), head.getResourceName(), value, head.getCondition(), head.getOptions())
+        Operation put = Operation.put(head.getResourceName(), value).withCondition(head.getCondition());
+        return client.transact(
+                        head.getCustomerId(),
+                        List.of(head.parseTimeToLive().map(put::withTimeToLive).orElse(put)),
+                        head.getOptions())
                 .thenApply(result ->
                         addEntityTag(createJsonResponse(OK, Map.of("version", result.version())), result.version()));
     }

@@ -18,8 +18,10 @@ import io.domicile.server.json.ScanCursors;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
@@ -33,7 +35,7 @@ final class RequestHead {
     private static final Pattern EMPTY_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
     private static final Pattern PARAMETER_WITHOUT_VALUE = Pattern.compile("(?:^|&)[^&=]++(?:&|$)");
     private static final Pattern LIMIT = Pattern.compile("[0-9]{1,9}");
-    private static final Pattern EPOCH = Pattern.compile("[1-9][0-9]{0,17}");
+    private static final Pattern POSITIVE_INTEGER = Pattern.compile("[1-9][0-9]{0,17}");
     private static final Pattern VERSION = Pattern.compile("[0-9]{0,18}");
     private static final int MAX_QUERY_PARAMETERS = 64;
 
@@ -157,6 +159,16 @@ final class RequestHead {
         return getParameter("cursor");
     }
 
+    /** An empty value is refused, so that an unset variable cannot make a record permanent. */
+    Optional<Duration> parseTimeToLive() {
+        if (!parameters.containsKey("ttl_seconds")) {
+            return Optional.empty();
+        } else if (!POSITIVE_INTEGER.matcher(getParameter("ttl_seconds")).matches()) {
+            throw reportInvalid("ttl_seconds must be a positive integer of at most 18 digits");
+        }
+        return Optional.of(Duration.ofSeconds(Long.parseLong(getParameter("ttl_seconds"))));
+    }
+
     long parseAfterVersion() {
         String text = getParameter("after_version");
         if (!VERSION.matcher(text).matches()) {
@@ -196,7 +208,7 @@ final class RequestHead {
             return OptionalLong.empty();
         }
         String epoch = getParameter("expected_epoch");
-        if (!EPOCH.matcher(epoch).matches()) {
+        if (!POSITIVE_INTEGER.matcher(epoch).matches()) {
             throw reportInvalid("expected_epoch must be a positive integer of at most 18 digits");
         }
         return OptionalLong.of(Long.parseLong(epoch));

@@ -1,6 +1,7 @@
 package io.domicile.server.json;
 
 import io.domicile.client.FeedEvent;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,11 @@ public record FeedEventJson(
         @Nullable String destinationJurisdiction) {
     /** A put, or a deletion, which has no value. */
     public record MutationJson(
-            String op, String key, long version, @Nullable String valueBase64) {
+            String op,
+            String key,
+            long version,
+            @Nullable String valueBase64,
+            @Nullable String expiresAt) {
         static List<MutationJson> listOf(List<FeedEvent.Mutation> mutations) {
             return mutations.stream()
                     .map(mutation -> new MutationJson(
@@ -29,7 +34,8 @@ public record FeedEventJson(
                             mutation.version(),
                             mutation.value()
                                     .map(value -> Base64.getEncoder().encodeToString(value.toByteArray()))
-                                    .orElse(null)))
+                                    .orElse(null),
+                            mutation.deadline().map(Instant::toString).orElse(null)))
                     .toList();
         }
 

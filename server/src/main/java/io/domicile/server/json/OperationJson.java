@@ -5,6 +5,10 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,9 @@ public record OperationJson(
         @Nullable Long min,
         @Nullable Long ifVersion,
         @Nullable Boolean ifAbsent,
-        @Nullable Boolean ifPresent) {
+        @Nullable Boolean ifPresent,
+        @Nullable Long ttlSeconds,
+        @Nullable String expiresAt) {
     Operation convertToOperation() {
         Operation operation = switch (op) {
             case "get" -> Operation.get(key);
@@ -35,6 +41,13 @@ public record OperationJson(
         if (!op.equals("add") && (amount != null || min != null)) {
             throw reportInvalid("amount and min apply only to add");
         }
+        if (ttlSeconds != null && expiresAt != null) {
+            throw reportInvalid("give at most one of ttl_seconds and expires_at");
+        } else if (ttlSeconds != null) {
+            operation = operation.withTimeToLive(Duration.ofSeconds(ttlSeconds));
+        } else if (expiresAt != null) {
+            operation = operation.withDeadline(parseDeadline(expiresAt));
+        }
         if (ifVersion != null && ifVersion < 0) {
             throw reportInvalid("if_version must not be negative");
         }
@@ -46,6 +59,15 @@ public record OperationJson(
                 ifVersion == null ? OptionalLong.empty() : OptionalLong.of(ifVersion),
                 ifAbsent != null,
                 ifPresent != null));
+    }
+
+    /** Parses the value of a field {@code expires_at}. */
+    public static Instant parseDeadline(String text) {
+        try {
+            return OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException quotesContents) {
+            throw reportInvalid("expires_at must be an RFC 3339 time, such as 2030-01-31T12:00:00Z");
+        }
     }
 
     private Operation createAdd() {

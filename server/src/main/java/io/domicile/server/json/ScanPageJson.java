@@ -2,6 +2,7 @@ package io.domicile.server.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.domicile.client.ScanPage;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +18,18 @@ public record ScanPageJson(
         String jurisdiction) {
     /** A record. {@code valueBase64} is null if the scan asked for keys only. */
     public record RecordJson(
-            String key, long version, @Nullable String valueBase64) {
+            String key,
+            long version,
+            @Nullable String valueBase64,
+            @Nullable String expiresAt) {
         public static RecordJson of(ScanPage.Entry entry, boolean keysOnly) {
             return new RecordJson(
                     entry.key().decodeUtf8(),
                     entry.version(),
                     keysOnly
                             ? null
-                            : Base64.getEncoder().encodeToString(entry.value().toByteArray()));
+                            : Base64.getEncoder().encodeToString(entry.value().toByteArray()),
+                    entry.deadline().map(Instant::toString).orElse(null));
         }
 
         /** Omits the contents. */

@@ -55,6 +55,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -389,6 +390,11 @@ public final class SegmentStore implements RecordStore {
     @Override
     public boolean isResident(Digest digest) {
         return headerCache.isResident(digest);
+    }
+
+    @Override
+    public void visitHeaders(Digest first, BiPredicate<Digest, HeaderView> visitor) {
+        index.visitHeaders(first, visitor);
     }
 
     @Override

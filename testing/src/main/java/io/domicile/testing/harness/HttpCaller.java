@@ -129,7 +129,9 @@ final class HttpCaller implements AutoCloseable {
                 operation.hasMin() ? operation.getMin() : null,
                 operation.hasIfVersion() ? operation.getIfVersion() : null,
                 operation.getIfAbsent() ? true : null,
-                operation.getIfPresent() ? true : null);
+                operation.getIfPresent() ? true : null,
+                null,
+                null);
     }
 
     private static Response convertProblem(ProblemJson problem) {

@@ -29,6 +29,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             ConcurrentExportIT.class,
             KeepHomeIT.class,
             RolesIT.class,
+            RetentionIT.class,
             DocumentationIT.class);
 
     @Override

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -256,6 +257,11 @@ record ObservedStore(
     @Override
     public boolean isResident(Digest digest) {
         return delegate.isResident(digest);
+    }
+
+    @Override
+    public void visitHeaders(Digest first, BiPredicate<Digest, HeaderView> visitor) {
+        delegate.visitHeaders(first, visitor);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,6 +189,15 @@ public final class CustomerIndex implements AutoCloseable {
             });
         }
         return listed;
+    }
+
+    /** See {@code RecordStore.visitHeaders}. */
+    public void visitHeaders(Digest first, BiPredicate<Digest, HeaderView> visitor) {
+        HeaderView header = new HeaderView();
+        table.visitVisibleEntries(first, Digest.MAX, entry -> {
+            codec.readHeader(entry, header);
+            return visitor.test(entries.getDigest(entry), header);
+        });
     }
 
     /** Lists the first digests of {@code range}, whether they are visible or not. {@code limit} is positive. */

@@ -31,6 +31,11 @@ final class EntryCodec {
     private static final int COMMIT_TIME = 6;
     private static final int CLOCK_READING = 7;
 
+    // The fields whose suffixes have the numbers that most headers lack.
+    private static final int JOURNAL_EXPIRY_SUFFIX = CLOCK_READING;
+    private static final int FIRST_DEADLINE_SUFFIX = LATEST_REQUEST;
+    private static final int SUFFIX_COUNT = 2;
+
     // The fields of the state.
     private static final int FLAGS = 0;
     private static final int DESCRIPTOR = 1;
@@ -54,6 +59,8 @@ final class EntryCodec {
     private final long[] stateFields = new long[PackedFields.FIELD_COUNT];
     private int preparedHeaderLengths;
     private int preparedStateLengths;
+    private long journalExpiry;
+    private long firstDeadline;
     private int lastPayloadBytes = FIELDS_OFFSET;
 
     EntryCodec(PageMemory memory, Entries entries) {
@@ -64,8 +71,13 @@ final class EntryCodec {
     /** Copies the numbers of the header to {@code target}, and returns {@link Customer#attributes}. */
     int readHeader(int entry, HeaderView target) {
         long address = entries.getPayloadAddress(entry);
-        PackedFields.readFields(memory, address + FIELDS_OFFSET, memory.getInt(address), fields);
+        int lengths = memory.getInt(address);
+        PackedFields.readFields(memory, address + FIELDS_OFFSET, lengths, fields);
         target.setSequence(fields[SEQUENCE])
+                .setJournalExpiryMillis(
+                        PackedFields.readSuffix(memory, address + FIELDS_OFFSET, lengths, JOURNAL_EXPIRY_SUFFIX))
+                .setFirstDeadlineMillis(
+                        PackedFields.readSuffix(memory, address + FIELDS_OFFSET, lengths, FIRST_DEADLINE_SUFFIX))
                 .setGeneration((int) (fields[GENERATION_AND_ATTRIBUTES] >>> Integer.SIZE))
                 .setVersion(fields[VERSION])
                 .setWatermarkMillis(fields[WATERMARK])
@@ -89,13 +101,18 @@ final class EntryCodec {
         if (payloadBytes > entries.getPayloadCapacity(customer.entry)) {
             customer.entry = entries.resizeEntry(customer.entry, payloadBytes);
         }
-        long address = entries.getPayloadAddress(customer.entry);
+        writeEncodedHeader(entries.getPayloadAddress(customer.entry), lengths);
+    }
+
+    private void writeEncodedHeader(long address, int lengths) {
         memory.putInt(address, lengths);
         PackedFields.writeFields(memory, address + FIELDS_OFFSET, lengths, fields);
+        PackedFields.writeSuffix(memory, address + FIELDS_OFFSET, lengths, JOURNAL_EXPIRY_SUFFIX, journalExpiry);
+        PackedFields.writeSuffix(memory, address + FIELDS_OFFSET, lengths, FIRST_DEADLINE_SUFFIX, firstDeadline);
     }
 
     static int computeMaxPayloadBytes(int extentCount) {
-        return FIELDS_OFFSET + Long.BYTES * (2 * PackedFields.FIELD_COUNT + extentCount);
+        return FIELDS_OFFSET + Long.BYTES * (2 * PackedFields.FIELD_COUNT + SUFFIX_COUNT + extentCount);
     }
 
     /** Encodes a customer without dead extents for {@link #writePreparedEntry}, and returns the size of its payload. */
@@ -110,8 +127,7 @@ final class EntryCodec {
 
     void writePreparedEntry(int entry, Customer customer) {
         long address = entries.getPayloadAddress(entry);
-        memory.putInt(address, preparedHeaderLengths);
-        PackedFields.writeFields(memory, address + FIELDS_OFFSET, preparedHeaderLengths, fields);
+        writeEncodedHeader(address, preparedHeaderLengths);
         writeState(address, preparedStateLengths, customer);
     }
 
@@ -230,7 +246,11 @@ final class EntryCodec {
                 encodeZigZag64(header.getRequestOffsetMillis() - fields[LATEST_REQUEST] + fields[WATERMARK]);
         fields[COMMIT_TIME] = encodeZigZag64(header.getCommitTime() - fields[LATEST_REQUEST] * MICROS_PER_MILLI);
         fields[CLOCK_READING] = header.getClockReading();
-        return PackedFields.computeLengths(fields);
+        journalExpiry = header.getJournalExpiryMillis() & PackedFields.MAX_SUFFIX;
+        firstDeadline = header.getFirstDeadlineMillis() & PackedFields.MAX_SUFFIX;
+        int lengths =
+                PackedFields.addSuffixLength(PackedFields.computeLengths(fields), JOURNAL_EXPIRY_SUFFIX, journalExpiry);
+        return PackedFields.addSuffixLength(lengths, FIRST_DEADLINE_SUFFIX, firstDeadline);
     }
 
     /** Fills {@link #stateFields}, and returns their lengths. */

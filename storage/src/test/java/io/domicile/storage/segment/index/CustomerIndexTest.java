@@ -120,6 +120,8 @@ class CustomerIndexTest {
                     .setRequestOffsetMillis(drawNumber())
                     .setCommitTime(drawNumber())
                     .setClockReading(drawNumber())
+                    .setFirstDeadlineMillis(drawNumber() >>> Byte.SIZE)
+                    .setJournalExpiryMillis(drawNumber() >>> Byte.SIZE)
                     .build();
             index.writeHeader(customer, new HeaderView().copyFrom(expected.header));
             customer.descriptor = drawNumber();

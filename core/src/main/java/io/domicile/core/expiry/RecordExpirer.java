@@ -1,0 +1,166 @@
+package io.domicile.core.expiry;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.Timers;
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Floors;
+import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.LogPriority;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes a customer's expired records by an ordinary change. No request sees such a record as absent before that change is committed, so
+ * no clock can make it return, and the feed shows the deletion.
+ */
+public final class RecordExpirer {
+    /** One step looks each record up. */
+    public static final int MAX_BATCH_SIZE = 64;
+
+    /** The timers of pending writes are not in the store, so the customer is visited again after this time. */
+    private static final long PENDING_TIMER_DELAY_MILLIS = 1_000;
+
+    /**
+     * The result of a scan of the timers.
+     *
+     * @param nextDeadlineMillis that of the first other timer, or 0
+     * @param isComplete no further timer is due
+     */
+    record DueTimers(List<ByteString> keys, long nextDeadlineMillis, boolean isComplete) {}
+
+    private final RecordStore store;
+    private final Counters counters;
+
+    public RecordExpirer(RecordStore store, Counters counters) {
+        this.store = store;
+        this.counters = counters;
+    }
+
+    /** Proposes the deletion of the expired ones of {@code recordKeys}, or without any, of the first expired records. */
+    public void deleteRecords(OwnedCustomer customer, List<ByteString> recordKeys) {
+        if (!acceptsChange(customer)) {
+            return;
+        } else if (recordKeys.isEmpty()) {
+            deleteNextBatch(customer, ByteString.EMPTY);
+            return;
+        }
+        Change.Builder change = customer.createChange();
+        recordKeys.forEach(key -> addDeletion(customer, key, change));
+        if (change.getMutationsCount() > 0) {
+            proposeChange(customer, change);
+        }
+    }
+
+    static boolean acceptsChange(OwnedCustomer customer) {
+        Placement placement = customer.getPlacement();
+        return placement.getResidence() == Residence.RESIDENCE_RESIDENT
+                && Customers.isServed(placement)
+                && !placement.hasIntactSequence()
+                && customer.getLeader().isServing()
+                && !customer.getLeader().isBlockedByStall()
+                && !customer.isLockedForWrites()
+                && !customer.isAtVersionLimit()
+                && !Floors.isVersionRangeExhausted(customer.getNextHeader().getVersion())
+                && customer.admitsChange(LogPriority.ADMITTED_CHANGE);
+    }
+
+    /**
+     * Handles the due timers after {@code afterKey}, for a customer that {@link #acceptsChange}. Returns the key from which to
+     * continue, or null after the last.
+     */
+    @Nullable
+    ByteString deleteNextBatch(OwnedCustomer customer, ByteString afterKey) {
+        long wallMillis = customer.getMedianClock().getWallMillis();
+        DueTimers timers = scanTimers(customer.getDigest(), afterKey, wallMillis);
+        Change.Builder change = customer.createChange();
+        for (ByteString timerKey : timers.keys()) {
+            ByteString recordKey = timerKey.substring(Timers.RECORD_KEY_OFFSET);
+            if (customer.getLatestRecord(timerKey) != null
+                    && addDeletion(customer, recordKey, change) != Timers.decodeDeadline(timerKey)) {
+                change.addMutations(createDeletion(timerKey, change));
+            }
+        }
+        long previousMillis = change.getHeader().getFirstDeadlineMillis();
+        // A write between two batches can add a timer before afterKey.
+        if (timers.isComplete() && afterKey.isEmpty() && Deadlines.hasPassed(previousMillis, wallMillis)) {
+            long pendingMillis = customer.hasProposals() ? wallMillis + PENDING_TIMER_DELAY_MILLIS : 0;
+            change.getHeaderBuilder()
+                    .setFirstDeadlineMillis(Deadlines.selectEarlier(timers.nextDeadlineMillis(), pendingMillis));
+        }
+        if (change.getMutationsCount() > 0 || change.getHeader().getFirstDeadlineMillis() != previousMillis) {
+            proposeChange(customer, change);
+        }
+        return timers.isComplete()
+                ? null
+                : timers.keys().isEmpty() ? afterKey : timers.keys().getLast();
+    }
+
+    /** Makes the reads of {@link #deleteNextBatch} as a trial. */
+    void tryReads(Digest digest, ByteString afterKey, long wallMillis) {
+        RecordView record = new RecordView().setNeedsValue(false);
+        for (ByteString timerKey : scanTimers(digest, afterKey, wallMillis).keys()) {
+            store.readRecord(
+                    digest.high(), digest.low(), Slice.copyOf(timerKey.substring(Timers.RECORD_KEY_OFFSET)), record);
+        }
+    }
+
+    private DueTimers scanTimers(Digest digest, ByteString afterKey, long wallMillis) {
+        ScanView scan = new ScanView();
+        scan.getPrefix().wrap(Timers.PREFIX.toByteArray());
+        scan.getAfterKey().wrap(afterKey.toByteArray());
+        List<ByteString> keys = new ArrayList<>();
+        RecordStore.ScanStatus status = store.scanPrefix(digest.high(), digest.low(), scan, timer -> {
+            keys.add(timer.getKey().toByteString());
+            return keys.size() < MAX_BATCH_SIZE && Timers.decodeDeadline(keys.getLast()) <= wallMillis;
+        });
+        if (!keys.isEmpty() && Timers.decodeDeadline(keys.getLast()) > wallMillis) {
+            return new DueTimers(keys, Timers.decodeDeadline(keys.removeLast()), true);
+        }
+        return new DueTimers(keys, 0, status == RecordStore.ScanStatus.COMPLETE && keys.size() < MAX_BATCH_SIZE);
+    }
+
+    /** Deletes the record of {@code key} and its timer if its deadline has passed, and returns that deadline or 0. */
+    private long addDeletion(OwnedCustomer customer, ByteString key, Change.Builder change) {
+        RecordView record = new RecordView().setNeedsValue(false);
+        long deadlineMillis = customer.readLatestRecord(Slice.copyOf(key), record)
+                ? Deadlines.decodeDeadline(record.getExpiresAtMillis())
+                : 0;
+        if (!Deadlines.hasPassed(deadlineMillis, customer.getMedianClock().getWallMillis())) {
+            return 0;
+        }
+        counters.count(Counter.RECORDS_EXPIRED);
+        change.addMutations(createDeletion(key, change))
+                .addMutations(createDeletion(
+                        Timers.encodeKey(deadlineMillis, Slice.copyOf(key)).toByteString(), change));
+        return deadlineMillis;
+    }
+
+    private static StoredRecord.Builder createDeletion(ByteString key, Change.Builder change) {
+        return StoredRecord.newBuilder()
+                .setKey(key)
+                .setDeleted(true)
+                .setVersion(change.getHeader().getVersion() + 1);
+    }
+
+    private static void proposeChange(OwnedCustomer customer, Change.Builder change) {
+        if (change.getMutationsList().stream().anyMatch(mutation -> !SystemKeys.isSystemKey(mutation.getKey()))) {
+            change.getHeaderBuilder().setVersion(change.getHeader().getVersion() + 1);
+        }
+        customer.propose(change, Completion.IGNORE);
+    }
+}
