@@ -20,10 +20,31 @@ were not compared. Nine clients were not measured.
 | The same with 2 ms | 50.2; 46.0; 41.7; 45.2 | 28.6; 27.3; 25.8; 24.6 |
 | A connection per node, and 1 ms | 49.1; 47.8; 45.1; 46.5 | 25.3; 26.2; 26.7; 26.6 |
 
+No prototype saved the shards more than the noise, and the client saved at most a tenth. They are in `bbc83377`, and `df7e2174` takes them out.
+That comparison was weak: each client had 760 operations/s, and the target of 400,000/s gives it 2,000, where more requests share a frame.
+
+## The frame interval
+
+The second comparison had 22 clients per region at 2,000 operations/s each: 130,000/s in `eu` alone, with one shard per node, on a shared 32-core machine.
+The interval changed every 500 ms within one run of 30 s, which also ran a profiler. Loops did not spin.
+
+| Interval | Frames per second: requests; responses | Shards, µs per operation | Generator and client |
+|---|---|---|---|
+| None | 80,000; 62,000 | 20.0 | 28.7 |
+| 1 ms | 51,000; 54,000 | 19.0 | 26.5 |
+| 2 ms | 34,000; 43,000 | 18.0 | 24.6 |
+
+With 7 clients per region at the same rate each, on four cores, 2 ms saved both ends 7%.
+
+We expected a quarter. But a loaded shard's cycle already lasts 800 µs, so it read and answered two frames at a time, and a frame costs it only 4 µs.
+Committed writes and the clients of other regions still cause frames of their own.
+
 ## Decision
 
-Connections stay per shard. No prototype saved the shards more than the noise, and the client saved at most a tenth.
+Connections stay per shard. The shard chooses the interval (`c1d4382d`), because a client cannot know whether CPU time or latency is short. It asks for none below 50%
+utilization or 10,000 frames per second, so nine clients never wait.
 
-**The comparison is weak.** Each client had 760 operations/s, and the target of 400,000/s gives it 2,000, where more requests
-could share a frame. By calculation, a connection per node then saves a fifth of the frames, and about half together with 1 ms between frames.
-The targets of 400,000 operations/s with 198 clients, and of 8 µs per operation, remain open.
+| Not built | Why |
+|---|---|
+| Holding a write's response for the next frame | It saves a fifth of the response frames, and adds to the write tail, which fails first. |
+| Decrypting without `SslHandler` | By the profile it saves 2.5% of a loop, and it must repeat the handling of alerts and key updates. |

@@ -31,6 +31,7 @@ Ordinary seeds revealed six of the nine planted bugs, each within 92 seeds. The 
 ## Wrong guesses
 
 - Renewals are cheap now, so an unused lease could last 30 s instead of 4. The collectors then kept polling, and the idle-traffic
-  test measured 16 client messages per node and second against its limit of 4.
+  test measured 16 client messages per node and second against its limit of 4. `FullDiskTest` failed too. A trace showed a write that was sent on a
+  connection which had been silent for 5 to 8 s, to a node that had since lost power, so its outcome was unknown. With 4 s, a probe finds that reset first.
 - A race with a rolled-back publisher needed only that node to be cut off. Its client had fetched another region's filter during the
   restart, so the planted bug stayed hidden.

@@ -43,6 +43,7 @@ It was taken out for that reason. The exact map is back, in 64 stripes of 1,000 
 | The default trap limits; no loop safepoints or range check elimination | 6.50 and 6.42 against 6.44 |
 | Ordinary object headers | 7.08 against 7.04 |
 | Parallel GC, as a bound | 7.97 against 9.26, in a run of four builds that were still compiling |
+| G1; Shenandoah; Parallel GC, with the index outside the heap | 7.48, 8.15 and 6.84 against 7.77 with ZGC. Only the last would pay, but its full collections would cause elections. |
 | Running a batch's gets, then its scans, then its writes | 6.83 against 6.83 |
 | Prefetching every second line of a record; only its first | 7.20 against 7.08; 7.54 against 7.45 |
 | Writing a tag and a varint as one word, without branches | Its share of the profile rose to 3.6%. |

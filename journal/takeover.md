@@ -57,6 +57,27 @@ would need a shorter ping timeout in the client too, and we saw stalls of that l
 
 A lease is safe only if all nodes use the same support time, so a heartbeat now names it.
 
+## The backlog
+
+**Problem.** Under load the outage was 0.99 s, although the elections end after 0.4 to 0.55 s. A trace of every slow call showed that the
+slowest was always one of the oldest writes, with three or four attempts. It was redirected after a handover, or needed a clock reading
+because a later write of its customer had overtaken it. The client had sent its whole backlog within 100 ms, so each attempt waited behind all of it.
+
+**Method.** `bank` traffic in `eu` alone, one shard per node, on a shared 32-core machine. One run paused `eu-1` twelve times, 11 s apart, and the
+client changed its policy with each takeover. The figures are the slowest call of each takeover, in ms.
+
+| The backlog leaves | 150,000 operations/s | 180,000 operations/s |
+|---|---|---|
+| Twice as fast as responses arrive | 690, 611, 605, 617 | 1,153, 852, 692, 879 |
+| At most twice as fast as it started | 550, 595, 559, 585 | 640, 591, 827, 632 |
+| At most four times as fast | 548, 603, 558, 664 | Not run |
+| **Twice as fast only while reads queue for 15 ms** | Not run | 697, 662, 644, 770 |
+
+The first takeover of a run always had the first policy, and colder code. A fixed rate delays the newer calls by up to 300 ms even at an
+idle leader, which `RoutingTest` forbids, so the last policy is used. It raised the mean wait of the delayed calls from about 340 to 400 ms.
+
+We suspected deoptimization too. A survivor discarded 7 compiled methods in the takeover's first 600 ms, which is too few to matter.
+
 ## Failback to a new process
 
 **Problem.** A restarted node took all its groups at once. Its optimizing compiler was then busy for 15 to 25 s, while the

@@ -5,7 +5,6 @@ Apply each with `git apply --3way`, test it, and delete it here. None has passed
 | Patch | Contents |
 |---|---|
 | `feed` | Whole transactions in cuts, one hybrid time per node, the benchmark's consumer, tests on real processes, and an example |
-| `takeover-and-generator` | A paced backlog after a takeover, and the generator's layout. One of its tests fails. |
 | `restart` | A faster restart. It compiles, and is neither tested nor measured. |
 | `backlogs` | An unverified change of `DiskBacklogTest` |
 | `feed-docs` | The feed's page in the manual, and its journal entry |

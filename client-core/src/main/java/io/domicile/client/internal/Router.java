@@ -38,11 +38,6 @@ final class Router {
     /** The replicas may have moved, so calls wait longer while other nodes are asked for a newer map. */
     private static final long FAIL_DURING_SEARCH_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
 
-    // The backlog leaves twice as fast as the nodes answer, so they are never idle while it lasts.
-    private static final int BACKLOG_CALLS_PER_RESPONSE = 2;
-    private static final int BACKLOG_CALLS_PER_GROUP = 128;
-    private static final int BACKLOG_CALLS_PER_TICK = 512;
-
     private static final Failure NO_QUORUM = Requests.createFailure(
             FailureCode.FAILURE_CODE_UNAVAILABLE, "every replica of the customer is unreachable or isolated");
     private static final Failure NO_LEADER = Requests.createFailure(
@@ -67,12 +62,7 @@ final class Router {
     private final PriorityQueue<Call> backoffQueue =
             new PriorityQueue<>((first, second) -> Long.signum(first.retryNanos - second.retryNanos));
 
-    /**
-     * The calls of groups that have a leader again, oldest first. The oldest calls of one group would otherwise wait at
-     * the new leader behind all calls of the others.
-     */
-    private final PriorityQueue<Call> backlog =
-            new PriorityQueue<>((first, second) -> Long.signum(first.startNanos - second.startNanos));
+    private final Backlog backlog = new Backlog(this::routeCall);
 
     /** The time of the event that is being handled. */
     private long nowNanos;
@@ -277,7 +267,7 @@ final class Router {
     void tick() {
         fetcher.tick(nowNanos);
         leaseRenewer.renewIfDue(nowNanos);
-        routeBacklog(BACKLOG_CALLS_PER_TICK);
+        backlog.tick(nowNanos);
         overloadControl.tick(nowNanos);
         while (!backoffQueue.isEmpty() && nowNanos - backoffQueue.element().retryNanos >= 0) {
             Call call = backoffQueue.remove();
@@ -416,17 +406,9 @@ final class Router {
         group.isolatedReplicas.clear();
         if (group.isBlocked) {
             group.isBlocked = false;
-            backlog.addAll(group.blockedCalls);
-            group.blockedCalls.clear();
-            routeBacklog(BACKLOG_CALLS_PER_GROUP);
-        } else if (!backlog.isEmpty()) {
-            routeBacklog(BACKLOG_CALLS_PER_RESPONSE);
-        }
-    }
-
-    private void routeBacklog(int maxCount) {
-        for (int count = 0; count < maxCount && !backlog.isEmpty(); count++) {
-            routeCall(backlog.remove());
+            backlog.takeCalls(group.blockedCalls, nowNanos);
+        } else {
+            backlog.handleResponse(call, link, nowNanos);
         }
     }
 

@@ -224,6 +224,40 @@ class RoutingTest {
 
     @Test
     void sendsTheBacklogsOfSeveralGroupsOldestFirst() {
+        blockTwoGroups();
+
+        for (int index = 0; index < cluster.attempts.size(); index++) {
+            ScriptedCluster.Attempt attempt = cluster.attempts.get(index);
+            cluster.sendResponse(attempt, serve(attempt, (int) attempt.request().getDigestLow() % 2));
+        }
+
+        assertThat(cluster.attempts).hasSize(8_000);
+        assertThat(cluster.attempts.subList(2_000, 8_000))
+                .allMatch(attempt -> attempt.request().getDigestLow() > 1_000);
+    }
+
+    @Test
+    void sendsTheBacklogAtTwiceItsRateWhileReadsQueue() {
+        blockTwoGroups();
+
+        int answeredCount = 0;
+        for (int elapsedMillis = 0; elapsedMillis <= 400; elapsedMillis += 20) {
+            int sentCount = cluster.attempts.size();
+            cluster.advanceMillis(20);
+            while (answeredCount < sentCount) {
+                ScriptedCluster.Attempt attempt = cluster.attempts.get(answeredCount++);
+                cluster.sendResponse(
+                        attempt, serve(attempt, (int) attempt.request().getDigestLow() % 2));
+            }
+            // The calls started at 20 per millisecond.
+            assertThat(cluster.attempts.size()).isLessThan(40 * elapsedMillis + 1_000);
+        }
+
+        assertThat(cluster.attempts).hasSize(8_000);
+    }
+
+    /** Leaves 8,000 calls of 400 ms waiting, and a trial of each group in flight. */
+    private void blockTwoGroups() {
         cluster.script = attempt -> attempt.isProbe()
                 ? serve(attempt, (int) attempt.request().getDigestLow() % 2)
                 : redirect((int) attempt.request().getDigestLow() % 2, null);
@@ -234,15 +268,6 @@ class RoutingTest {
         cluster.script = attempt -> null;
         cluster.attempts.clear();
         cluster.advanceMillis(20);
-
-        for (int index = 0; index < cluster.attempts.size(); index++) {
-            ScriptedCluster.Attempt attempt = cluster.attempts.get(index);
-            cluster.sendResponse(attempt, serve(attempt, (int) attempt.request().getDigestLow() % 2));
-        }
-
-        assertThat(cluster.attempts).hasSize(8_000);
-        assertThat(cluster.attempts.subList(2_000, 8_000))
-                .allMatch(attempt -> attempt.request().getDigestLow() > 1_000);
     }
 
     @Test
