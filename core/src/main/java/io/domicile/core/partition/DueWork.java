@@ -7,7 +7,6 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Work;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -20,16 +19,21 @@ import org.jspecify.annotations.Nullable;
  * reads no customers to find what is due.
  */
 public final class DueWork implements ApplySubscriber {
-    private record Key(int home, long time, Digest digest) {}
+    private record Key(int home, long time, Digest digest) implements Comparable<Key> {
+        @Override
+        public int compareTo(Key other) {
+            if (home != other.home) {
+                return Integer.compare(home, other.home);
+            }
+            return time != other.time ? Long.compare(time, other.time) : digest.compareTo(other.digest);
+        }
+    }
 
     /** No due time is set further ahead. */
     private static final long MAX_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
-    private static final Comparator<Key> ORDER =
-            Comparator.comparingInt(Key::home).thenComparingLong(Key::time).thenComparing(Key::digest);
-
-    private final NavigableSet<Key> dueTimes = new TreeSet<>(ORDER);
-    private final NavigableSet<Key> prepareTimes = new TreeSet<>(ORDER);
+    private final NavigableSet<Key> dueTimes = new TreeSet<>();
+    private final NavigableSet<Key> prepareTimes = new TreeSet<>();
 
     /** By home: the last result of {@link #pollDueCustomers}. */
     private final @Nullable Key[] polledKeys = new Key[Topology.REGION_COUNT];
@@ -75,46 +79,53 @@ public final class DueWork implements ApplySubscriber {
     @Override
     public void notifyChange(HeaderView previous, ChangeView change) {
         HeaderView header = change.getHeader();
-        if (!Objects.equals(header.getWork(), previous.getWork())
-                || (header.getWork() != null
-                        && header.getPlacement().getHome()
-                                != previous.getPlacement().getHome())) {
-            notifyReplacement(change.getDigest(), previous.toMessage(), header.toMessage());
+        if (previous.getWork() != null || header.getWork() != null) {
+            replaceWork(change.getDigest(), previous, header);
         }
     }
 
     @Override
     public void notifyReplacement(Digest digest, CustomerHeader previous, CustomerHeader header) {
-        if (previous.hasWork()) {
-            dueTimes.remove(createDueKey(digest, previous));
-            prepareTimes.remove(createPrepareKey(digest, previous));
+        if (previous.hasWork() || header.hasWork()) {
+            replaceWork(digest, new HeaderView().copyFrom(previous), new HeaderView().copyFrom(header));
         }
-        addWork(digest, header);
     }
 
     /** Indexes the stored customers from {@code first} to {@code last} inclusive, when the replica opens. */
     void loadWork(Customers customers, Digest first, Digest last) {
-        customers
-                .getStore()
-                .listCustomersWithWork(first, last)
-                .forEach(digest -> addWork(digest, customers.getHeader(digest)));
-    }
-
-    private void addWork(Digest digest, CustomerHeader header) {
-        if (header.getWork().getDueTime() != 0) {
-            dueTimes.add(createDueKey(digest, header));
-        }
-        if (header.getWork().hasIntent()) {
-            prepareTimes.add(createPrepareKey(digest, header));
+        for (Digest digest : customers.getStore().listCustomersWithWork(first, last)) {
+            notifyReplacement(digest, CustomerHeader.getDefaultInstance(), customers.getHeader(digest));
         }
     }
 
-    private static Key createDueKey(Digest digest, CustomerHeader header) {
-        return new Key(header.getPlacement().getHome(), header.getWork().getDueTime(), digest);
+    private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
+        replaceKey(dueTimes, createDueKey(digest, previous), createDueKey(digest, header));
+        replaceKey(prepareTimes, createPrepareKey(digest, previous), createPrepareKey(digest, header));
     }
 
-    private static Key createPrepareKey(Digest digest, CustomerHeader header) {
-        return new Key(
-                header.getPlacement().getHome(), header.getWork().getIntent().getPrepareTime(), digest);
+    private static void replaceKey(NavigableSet<Key> keys, @Nullable Key previous, @Nullable Key next) {
+        if (previous != null && next != null && previous.compareTo(next) == 0) {
+            return;
+        }
+        if (previous != null) {
+            keys.remove(previous);
+        }
+        if (next != null) {
+            keys.add(next);
+        }
+    }
+
+    private static @Nullable Key createDueKey(Digest digest, HeaderView header) {
+        Work work = header.getWork();
+        return work == null || work.getDueTime() == 0
+                ? null
+                : new Key(header.getPlacement().getHome(), work.getDueTime(), digest);
+    }
+
+    private static @Nullable Key createPrepareKey(Digest digest, HeaderView header) {
+        Work work = header.getWork();
+        return work == null || !work.hasIntent()
+                ? null
+                : new Key(header.getPlacement().getHome(), work.getIntent().getPrepareTime(), digest);
     }
 }

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.QuarantinedCustomer;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -33,7 +34,7 @@ public final class HeaderCache {
     private final HeaderView emptyHeader = new HeaderView();
     private final HeaderView scratchHeader = new HeaderView();
     private final NavigableMap<Digest, QuarantinedCustomer> quarantinedCustomers = new TreeMap<>();
-    private final NavigableMap<Digest, Work> workByDigest = new TreeMap<>();
+    private final DigestTreeMap<Work> workByDigest = new DigestTreeMap<>();
     private final NavigableSet<Digest> unfinishedMoves = new TreeSet<>();
 
     /** Placements may take {@link SegmentStoreSettings#cacheBytes}, in addition to extents. */
@@ -80,7 +81,7 @@ public final class HeaderCache {
     }
 
     public List<Digest> listCustomersWithWork(Digest first, Digest last) {
-        return List.copyOf(workByDigest.subMap(first, true, last, true).keySet());
+        return workByDigest.listDigests(first, last);
     }
 
     public NavigableSet<Digest> getCustomersWithUnfinishedMoves() {
@@ -89,8 +90,13 @@ public final class HeaderCache {
 
     /** Lists the customers in {@code range} that are quarantined, or have work or unfinished moves. */
     public List<Digest> listFlaggedCustomers(DigestRange range) {
-        return Stream.of(quarantinedCustomers.navigableKeySet(), workByDigest.navigableKeySet(), unfinishedMoves)
-                .flatMap(digests -> digests.subSet(range.first(), true, range.last(), true).stream())
+        return Stream.of(
+                        quarantinedCustomers
+                                .subMap(range.first(), true, range.last(), true)
+                                .keySet(),
+                        listCustomersWithWork(range.first(), range.last()),
+                        unfinishedMoves.subSet(range.first(), true, range.last(), true))
+                .flatMap(Collection::stream)
                 .toList();
     }
 
