@@ -34,6 +34,9 @@ final class ThreadLayout {
     /** With many clients nearly every request has its own system calls, and costs this many times as much. */
     private static final double MAX_COST_FACTOR = 2.5;
 
+    /** A transfer takes a probe and four writes, and its coordinator allocates. */
+    private static final double TRANSFER_COST_FACTOR = 6;
+
     private final int threadCount;
     private final int clientsPerRegion;
 
@@ -75,7 +78,7 @@ final class ThreadLayout {
                 / generatorCount
                 * Math.min(MAX_COST_FACTOR, Math.sqrt(workload.clientsPerRegion()))
                 * workload.streams().stream()
-                        .mapToDouble(stream -> stream.weight() * stream.getPeakRateFactor())
+                        .mapToDouble(stream -> stream.weight() * stream.getPeakRateFactor() * computeCostFactor(stream))
                         .sum()
                 / workload.streams().stream().mapToDouble(RequestStream::weight).sum();
         double[] rates = new double[standIns.length];
@@ -136,6 +139,17 @@ final class ThreadLayout {
 
     private int countClients(int region) {
         return Math.max(clientsPerRegion, poolThreads[region].length);
+    }
+
+    /** Returns the average cost of an operation of {@code stream}, in requests. */
+    private static double computeCostFactor(RequestStream stream) {
+        return stream.operations().stream()
+                        .mapToDouble(operation -> operation.weight()
+                                * (operation.type() == RequestStream.OperationType.TRANSFER ? TRANSFER_COST_FACTOR : 1))
+                        .sum()
+                / stream.operations().stream()
+                        .mapToDouble(RequestStream.OperationMix::weight)
+                        .sum();
     }
 
     /** Adds up to {@code maxAddedCount} pools to the regions with the busiest ones, and returns their number. */
