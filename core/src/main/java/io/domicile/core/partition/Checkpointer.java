@@ -71,6 +71,12 @@ public final class Checkpointer {
 
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
 
+    /** A start replays and applies this many records in about 2 s. */
+    private static final int MAX_REPLAYED_RECORD_COUNT = 250_000;
+
+    /** With fewer customers, a longer log saves many writes of the store, since it has several changes of each. */
+    private static final int MIN_CUSTOMER_COUNT_FOR_SHORT_LOG = 8 * MAX_REPLAYED_RECORD_COUNT;
+
     /** A point up to which a checkpoint can save the store. {@code logBytes} lie between the previous mark and this one. */
     private record Mark(long logPosition, long logBytes, Consumer<Runnable> storeCheckpoint) {}
 
@@ -115,6 +121,9 @@ public final class Checkpointer {
     /** The last time at which the store had no unsaved change, or a checkpoint ran. */
     private long dirtySinceMillis;
 
+    /** The position of the first record that a start would replay. */
+    private long replayPosition;
+
     /** The unapplied entries have not been few since the start. */
     private boolean replaying = true;
 
@@ -147,6 +156,7 @@ public final class Checkpointer {
         this.shardStateWriter = shardStateWriter;
         this.partitions = partitions;
         this.retention = retention;
+        replayPosition = log.getRetainedPosition();
         scheduler.enableDeferral(
                 loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
         dirtySinceMillis = clock.getNowMillis();
@@ -267,9 +277,16 @@ public final class Checkpointer {
 
     /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
     private long computeCheckpointBytes() {
-        return Math.min(
-                settings.checkpointBytes(),
-                Math.max(MIN_REDUCED_CHECKPOINT_BYTES, store.getUsableBytes() / USABLE_BYTES_PER_CHECKPOINT_BYTE));
+        long maxBytes = Math.min(store.getUsableBytes() / USABLE_BYTES_PER_CHECKPOINT_BYTE, computeMaxReplayBytes());
+        return Math.min(settings.checkpointBytes(), Math.max(MIN_REDUCED_CHECKPOINT_BYTES, maxBytes));
+    }
+
+    private long computeMaxReplayBytes() {
+        long recordCount = log.getLastPosition() - replayPosition;
+        if (store.getCustomerCount() < MIN_CUSTOMER_COUNT_FOR_SHORT_LOG || recordCount <= 0) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(log.getSizeBytes(), store.getDirtyBytes()) / recordCount * MAX_REPLAYED_RECORD_COUNT;
     }
 
     /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
@@ -342,7 +359,10 @@ public final class Checkpointer {
         mark.storeCheckpoint.accept(() -> {
             storeCommits.recordTruncation(mark.logPosition);
             counters.count(Counter.SELECTIVE_LOG_ERASURES, erasure.isSelective(log, mark.logPosition) ? 1 : 0);
-            erasure.truncateLog(log, mark.logPosition, onCompleted);
+            erasure.truncateLog(log, mark.logPosition, () -> {
+                replayPosition = mark.logPosition;
+                onCompleted.run();
+            });
         });
     }
 
