@@ -33,7 +33,11 @@ record ShardStorage(WriteAheadLog log, RecordStore store, Scheduler scheduler, W
         SegmentStoreSettings storeSettings =
                 ShardMemory.detectLimits(memoryBytes, shardCount).createStoreSettings();
         RecordStore store = SegmentStore.open(
-                storeDisk, storeSettings, scheduler, directory.isUntrusted() || directory.isUnverified());
+                storeDisk,
+                storeSettings,
+                scheduler,
+                directory.isUntrusted() || directory.isUnverified(),
+                Thread.ofPlatform().name("store-recovery").daemon()::start);
         try {
             return new ShardStorage(
                     logs.openStream(shardIndex, completionExecutor, scheduler),

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * extents. It loads only the few customers that are removed, damaged or await an erasure, since a load would double the time of an open.
  */
 final class IndexLoader {
-    private static final int PREFETCH_COUNT = 64;
+    private static final int PREFETCH_COUNT = 128;
 
     private final StoreRecovery.Result store;
     private final Storage storage;
@@ -37,9 +37,6 @@ final class IndexLoader {
     private final HeaderView header = new HeaderView();
     private final ProtoReader headerReader = new ProtoReader();
     private final LongArrayList prefetchedDigestHighs = new LongArrayList();
-
-    /** The footer that is being loaded, at its offsets in the file. */
-    private byte[] segmentBytes = {};
 
     /** The live extents of the last descriptor, whose entries usually follow it. */
     private long[] lastExtents = Runs.EMPTY;
@@ -59,17 +56,11 @@ final class IndexLoader {
         log.getSegments().forEach(segment -> segmentsBySlot[segment.slot] = segment);
     }
 
-    FooterEntry.Integrity loadFooter(Segment segment) {
-        if (segmentBytes.length != segment.sizeBytes) {
-            segmentBytes = new byte[segment.sizeBytes];
-        }
+    FooterEntry.Integrity loadFooter(FooterReadAhead.Footer footer) {
+        Segment segment = footer.segment();
         int offset = segment.footerStart;
-        if (storage.salvageReader().tryCopyFooter(segment, segmentBytes)) {
-            for (int endOffset = verifyEntries(segment, offset);
-                    endOffset > offset;
-                    endOffset = verifyEntries(segment, offset)) {
-                offset = loadEntries(segment, offset, endOffset);
-            }
+        while (offset < footer.intactEndOffset()) {
+            offset = loadEntries(footer, offset, prefetchEntries(footer, offset));
         }
         return offset == segment.sizeBytes ? FooterEntry.Integrity.INTACT : salvageEntries(segment, offset);
     }
@@ -84,14 +75,11 @@ final class IndexLoader {
     }
 
     /** Prefetches the customers of a batch of intact entries, and returns the offset of its end. */
-    private int verifyEntries(Segment segment, int startOffset) {
+    private int prefetchEntries(FooterReadAhead.Footer footer, int startOffset) {
         prefetchedDigestHighs.clear();
         int offset = startOffset;
-        while (prefetchedDigestHighs.size() < PREFETCH_COUNT) {
-            FooterEntry entry = FooterEntry.parseAt(segmentBytes, offset, segment.id);
-            if (entry == null) {
-                break;
-            }
+        while (offset < footer.intactEndOffset() && prefetchedDigestHighs.size() < PREFETCH_COUNT) {
+            FooterEntry entry = FooterEntry.wrapIntactEntry(footer.bytes(), offset);
             if (prefetchedDigestHighs.isEmpty() || prefetchedDigestHighs.topLong() != entry.getDigestHigh()) {
                 prefetchedDigestHighs.add(entry.getDigestHigh());
             }
@@ -101,11 +89,11 @@ final class IndexLoader {
         return offset;
     }
 
-    private int loadEntries(Segment segment, int startOffset, int endOffset) {
+    private int loadEntries(FooterReadAhead.Footer footer, int startOffset, int endOffset) {
         int offset = startOffset;
         while (offset < endOffset) {
-            FooterEntry entry = FooterEntry.wrapIntactEntry(segmentBytes, offset);
-            loadEntry(segment, entry, offset);
+            FooterEntry entry = FooterEntry.wrapIntactEntry(footer.bytes(), offset);
+            loadEntry(footer.segment(), entry, offset);
             offset += entry.getLengthBytes();
         }
         return offset;

@@ -56,6 +56,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,12 @@ public final class SegmentStore implements RecordStore {
      * manifest records as erased, so the first purge repeats all erasures.
      */
     public static SegmentStore open(Disk disk, SegmentStoreSettings settings, Scheduler scheduler, boolean isCopy) {
+        return open(disk, settings, scheduler, isCopy, Runnable::run);
+    }
+
+    /** {@code executor} reads files and touches new memory beside this thread, until the store is open. */
+    public static SegmentStore open(
+            Disk disk, SegmentStoreSettings settings, Scheduler scheduler, boolean isCopy, Executor executor) {
         DamageMarker damageMarker = new DamageMarker(disk, disk.listFiles().contains(DamageMarker.NAME));
         SegmentFiles files = new SegmentFiles(disk);
         CustomerIndex index = new CustomerIndex(settings);
@@ -184,7 +191,7 @@ public final class SegmentStore implements RecordStore {
                     disk,
                     damageMarker,
                     StoreRecovery.recoverStore(
-                            disk, settings, index, files, damageMarker, scheduler::getPolledNanos, isCopy),
+                            disk, settings, index, files, damageMarker, scheduler::getPolledNanos, isCopy, executor),
                     scheduler);
         } catch (RuntimeException e) {
             files.close();

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** Rebuilds the index from the committed footers, and overwrites whatever was written after the last commit. */
@@ -80,7 +81,8 @@ final class StoreRecovery {
             SegmentFiles files,
             DamageMarker damageMarker,
             LongSupplier nanoClock,
-            boolean isCopy) {
+            boolean isCopy,
+            Executor executor) {
         List<String> fileNames = disk.listFiles();
         NavigableSet<Integer> slots = new TreeSet<>();
         fileNames.forEach(name -> slots.add(SegmentFiles.parseSlot(name)));
@@ -110,7 +112,7 @@ final class StoreRecovery {
                 new DeletionRetention());
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker);
         recovery.openSegments(disk, slots);
-        recovery.rebuildIndex(isCopy, manifest.purgedSegmentId());
+        recovery.rebuildIndex(isCopy, manifest.purgedSegmentId(), executor);
         // The device has written the zeros meanwhile.
         slots.forEach(slot -> files.confirmZeros(slot, 0, files.getFile(slot).getSizeBytes()));
         space.setCustomerCount(index.getEntryCount());
@@ -146,10 +148,17 @@ final class StoreRecovery {
         }
     }
 
-    private void rebuildIndex(boolean isCopy, long purgedSegmentId) {
+    private void rebuildIndex(boolean isCopy, long purgedSegmentId, Executor executor) {
         IndexLoader loader = new IndexLoader(result, damageMarker, purgedSegmentId);
-        for (Segment segment : List.copyOf(log.getSegments()).reversed()) {
-            FooterEntry.Integrity integrity = loader.loadFooter(segment);
+        List<Segment> segments = List.copyOf(log.getSegments()).reversed();
+        FooterReadAhead footers = new FooterReadAhead(storage.salvageReader(), segments, executor);
+        FooterParity parity = segments.isEmpty()
+                ? null
+                : storage.salvageReader().readParity(segments.getFirst(), SalvageReader.Source.PAGE_CACHE);
+        index.beginLoading(parity == null ? 0 : parity.getIndexDepth(), executor);
+        for (FooterReadAhead.Footer footer = footers.takeFooter(); footer != null; footer = footers.takeFooter()) {
+            Segment segment = footer.segment();
+            FooterEntry.Integrity integrity = loader.loadFooter(footer);
             if (integrity == FooterEntry.Integrity.ENTRIES_LOST) {
                 damageMarker.create();
             }
@@ -157,7 +166,7 @@ final class StoreRecovery {
                 result.damage().markSegment(segment);
             } else if (segment.id == log.getHeadId()) {
                 files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
-                FooterParity parity = storage.salvageReader().readParity(segment, SalvageReader.Source.PAGE_CACHE);
+
                 if (parity != null) {
                     log.resumeHead(segment, parity);
                 }
@@ -166,6 +175,8 @@ final class StoreRecovery {
                 files.clearRange(segment.slot, segment.dataEnd, segment.footerStart);
             }
         }
+        index.endLoading();
+        log.setIndexDepth(index.getTypicalDepth());
         if (damageMarker.isPresent()) {
             new DigestCursor(index, List.of(DigestRange.ALL))
                     .forEachRemaining(digest -> inspectCustomer(index.findOrAdd(digest.high(), digest.low())));

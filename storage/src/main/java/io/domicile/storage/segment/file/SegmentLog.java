@@ -44,6 +44,8 @@ public final class SegmentLog {
     /** Of the head, and of the other segments with uncommitted appends. */
     private final Map<Segment, FooterParity> parities = new LinkedHashMap<>();
 
+    private volatile int indexDepth;
+
     /** Its buffers serve the next batch. */
     private @Nullable AppendBatch writtenBatch;
 
@@ -255,10 +257,15 @@ public final class SegmentLog {
         }
     }
 
+    /** Sets what later commits pass to {@link FooterParity#encode}. Any thread may call it. */
+    public void setIndexDepth(int newIndexDepth) {
+        indexDepth = newIndexDepth;
+    }
+
     /** An earlier parity is never overwritten, because the last commit needs it until this one is durable. */
     private void writeParity(Segment segment, FooterParity parity) {
         if (segment.footerStart != segment.committedBounds.footerStart()) {
-            byte[] entry = parity.encode();
+            byte[] entry = parity.encode(indexDepth);
             files.getFile(segment.slot).write(segment.dataEnd, ByteBuffer.wrap(entry));
             unsyncedSlots.set(segment.slot);
             segment.dataEnd += entry.length;

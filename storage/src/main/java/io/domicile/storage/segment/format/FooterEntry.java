@@ -79,7 +79,7 @@ public final class FooterEntry {
         return staleId > 0 && staleId < segmentId ? entry : null;
     }
 
-    /** Returns an entry that {@link #parseAt} has accepted. */
+    /** Returns an entry that {@link #skipIntactEntries} has passed. */
     public static FooterEntry wrapIntactEntry(byte[] bytes, int offset) {
         return new FooterEntry(bytes, offset);
     }

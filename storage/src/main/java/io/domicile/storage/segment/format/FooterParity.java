@@ -17,6 +17,7 @@ public final class FooterParity {
 
     private final long segmentId;
     private final byte[] columns;
+    private int indexDepth;
 
     /** Creates the parity of an empty footer. */
     public FooterParity(Segment segment) {
@@ -48,12 +49,20 @@ public final class FooterParity {
         }
         FooterParity parity = new FooterParity(segment);
         entry.getBody().get(parity.columns);
+        parity.indexDepth = entry.getGeneration();
         return parity;
     }
 
-    public byte[] encode() {
+    /** Returns the argument of the {@link #encode} that wrote this entry, or 0 before format version 5. */
+    public int getIndexDepth() {
+        return indexDepth;
+    }
+
+    /** {@code newIndexDepth} takes the place of the generation, and lets an open create the index at its final size. */
+    public byte[] encode(int newIndexDepth) {
         byte[] entry = new byte[FooterEntry.HEADER_BYTES + columns.length];
-        int bodyOffset = FooterEntry.writeHeader(entry, 0, FooterEntry.KIND_PARITY, Digest.MIN, 0, entry.length);
+        int bodyOffset =
+                FooterEntry.writeHeader(entry, 0, FooterEntry.KIND_PARITY, Digest.MIN, newIndexDepth, entry.length);
         System.arraycopy(columns, 0, entry, bodyOffset, columns.length);
         FooterEntry.setChecksum(entry, 0, segmentId);
         return entry;

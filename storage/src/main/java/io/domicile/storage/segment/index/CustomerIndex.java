@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,21 @@ public final class CustomerIndex implements AutoCloseable {
     /** Lets the thread of {@code queue} touch new memory before the shard does. */
     public void setPopulationQueue(WorkQueue queue) {
         memory.setPopulationQueue(queue);
+    }
+
+    /** Prepares an empty index for an open. {@code depth} is an earlier {@link #getTypicalDepth}, and {@code executor} touches new memory. */
+    public void beginLoading(int depth, Executor executor) {
+        table.setInitialDepth(depth);
+        memory.beginPopulation(executor);
+    }
+
+    public void endLoading() {
+        memory.endPopulation();
+    }
+
+    /** See {@link DigestTable#getTypicalDepth}. */
+    public int getTypicalDepth() {
+        return table.getTypicalDepth();
     }
 
     /** Counts removed customers too, until the cleaner has dropped their descriptors. */

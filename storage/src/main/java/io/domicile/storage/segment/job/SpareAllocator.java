@@ -50,6 +50,7 @@ public final class SpareAllocator implements Job {
 
     private int updateRequiredCount() {
         storage.space().setCustomerCount(index.getEntryCount());
+        storage.log().setIndexDepth(index.getTypicalDepth());
         return storage.files().getRequiredSpareCount();
     }
 }

@@ -40,6 +40,8 @@ public final class DigestTable {
     /** A longer chain means that the entries cover only a part of their node's prefix. */
     private static final int MAX_CHAIN_LENGTH = 8;
 
+    private static final int SPARSE_BUCKETS_PER_ENTRY = 3;
+
     private final PageMemory memory;
     private final Directory directory;
     private final Entries entries;
@@ -73,6 +75,18 @@ public final class DigestTable {
 
     public int getVisibleCount() {
         return visibleCount;
+    }
+
+    /** Returns the mean length of the nodes' prefixes, or 0 if most buckets are empty, as after many removals. */
+    public int getTypicalDepth() {
+        return entryCount < (long) directory.getNodeCount() * directory.getBucketCount() / SPARSE_BUCKETS_PER_ENTRY
+                ? 0
+                : directory.getMeanDepth();
+    }
+
+    /** Gives the prefixes of an empty table this length, which saves the splits up to it. */
+    public void setInitialDepth(int depth) {
+        directory.setInitialDepth(depth);
     }
 
     /** Returns the entry with the digest, or {@link Entries#NONE}. */

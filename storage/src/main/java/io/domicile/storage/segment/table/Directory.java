@@ -36,6 +36,8 @@ final class Directory {
 
     private int[] visibleCounts = {0};
     private int slotBits;
+    private int nodeCount;
+    private long nodeDepthSum;
 
     Directory(PageMemory memory) {
         this.memory = memory;
@@ -49,6 +51,22 @@ final class Directory {
     /** Returns the number of buckets per node. */
     int getBucketCount() {
         return 1 << bucketBits;
+    }
+
+    int getNodeCount() {
+        return nodeCount;
+    }
+
+    int getMeanDepth() {
+        return nodeCount == 0 ? 0 : (int) ((nodeDepthSum + nodeCount / 2) / nodeCount);
+    }
+
+    /** Precedes the first node. */
+    void setInitialDepth(int depth) {
+        while (slotBits < Math.min(depth, MAX_DEPTH)) {
+            doubleSlots();
+        }
+        Arrays.fill(slots, (long) slotBits << DEPTH_SHIFT);
     }
 
     long getFirstHigh(long digestHigh) {
@@ -77,6 +95,8 @@ final class Directory {
             }
             memory.putLong(address, getFirstHigh(digestHigh));
             setNode(digestHigh, node);
+            nodeCount++;
+            nodeDepthSum += getDepth(getSlot(digestHigh));
         }
         return findBucket(digestHigh);
     }
@@ -109,6 +129,8 @@ final class Directory {
         long slot = getSlot(digestHigh);
         setSlots(digestHigh, (long) getDepth(slot) << DEPTH_SHIFT);
         addToCounts(digestHigh, -getEntryCount(digestHigh), -getVisibleCount(digestHigh));
+        nodeCount--;
+        nodeDepthSum -= getDepth(slot);
         pool.freeBlock((int) slot);
     }
 

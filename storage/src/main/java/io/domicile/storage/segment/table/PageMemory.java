@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,11 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     private @Nullable WorkQueue populationQueue;
     private boolean isPopulating;
 
+    /** Until {@link #endPopulation}. */
+    private @Nullable Executor populationExecutor;
+
+    private @Nullable CompletableFuture<Allocation> nextSlab;
+
     /** {@code pageBytes} is a power of two. */
     public PageMemory(int pageBytes) {
         this.pageBytes = pageBytes;
@@ -48,6 +55,19 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     /** The first access to a huge page can stall for milliseconds. From now on, the thread of {@code queue} makes it in advance. */
     public void setPopulationQueue(WorkQueue queue) {
         populationQueue = pageBytes * FRAMES_PER_SLAB >= NativeMemory.HUGE_PAGE_BYTES ? queue : null;
+    }
+
+    /** Like {@link #setPopulationQueue}, for a thread that runs no completions. It waits for {@code executor} instead. */
+    public void beginPopulation(Executor executor) {
+        populationExecutor = executor;
+    }
+
+    public void endPopulation() {
+        populationExecutor = null;
+        if (nextSlab != null) {
+            slabs.add(takeNextSlab());
+            freeUnusedSlabs();
+        }
     }
 
     public long getAllocatedBytes() {
@@ -92,7 +112,7 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
             throw new IllegalStateException("The customer index exceeds " + getAllocatedBytes() + " bytes");
         }
         if (countFreeFrames() == 0) {
-            slabs.add(allocateSlab());
+            slabs.add(takeNextSlab());
         }
         addressesByPage = LongArrays.grow(addressesByPage, page + 1);
         addressesByPage[page] =
@@ -131,6 +151,14 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
 
     private int countFreeFrames() {
         return slabs.size() * FRAMES_PER_SLAB - pagesByFrame.size();
+    }
+
+    private Allocation takeNextSlab() {
+        Allocation slab = nextSlab != null ? nextSlab.join() : allocateSlab();
+        nextSlab = populationExecutor != null && !slabs.isEmpty()
+                ? CompletableFuture.supplyAsync(this::allocateSlab, populationExecutor)
+                : null;
+        return slab;
     }
 
     private Allocation allocateSlab() {
