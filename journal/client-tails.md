@@ -39,6 +39,13 @@ do for a client that returns with an empty cache. The generator had only 9 cores
 
 Neighbors help only while the cache can hold the jurisdiction, which is 524,288 customers per I/O thread. With 60 M customers, most requests still probe.
 
+## Requests that enter abroad
+
+Every one of them exceeded its limit, which is a tenth of the slow requests that a p99 allows. The denial of their probe waited for a quorum, 4 or 10 ms,
+because a write may be among its waiters. A probe now says when only reads under the lease wait for it, and its denial then rests on the lease, as those reads would.
+A write that joins it sends a probe of its own. A refused write still waits for the quorum, as does a failed condition without a stored result: a leader whose clocks
+stood still could otherwise decline a covered payment.
+
 ## 198 clients
 
 System calls of one shard's loop per operation, with three nodes at 25,000/s each, from `perf stat`. A write carries one frame or more. Those to peers are included.

@@ -11,12 +11,14 @@ final class Probe extends Call {
     private static final int REQUEST_CAPACITY_BYTES = 56;
 
     final ArrayDeque<Call> waiters = new ArrayDeque<>(1);
+    final boolean acceptsLeaseDenial;
     private final BiConsumer<Probe, ResponseView> listener;
     private final long waiterTimeoutMillis;
 
     Probe(Call firstWaiter, long nowNanos, BiConsumer<Probe, ResponseView> listener) {
         super(encodeRequest(firstWaiter), null);
         this.listener = listener;
+        acceptsLeaseDenial = isLeaseRead(firstWaiter);
         partition = firstWaiter.partition;
         minSequence = firstWaiter.minSequence;
         startNanos = nowNanos;
@@ -30,7 +32,16 @@ final class Probe extends Call {
         writer.writeBytes(Request.ISSUER_FIELD_NUMBER, waiter.getIssuer());
         writer.writeBool(Request.QUORUM_READ_FIELD_NUMBER, waiter.isQuorumRead);
         writer.endMessage(writer.beginMessage(Request.PROBE_FIELD_NUMBER));
+        writer.writeBool(Request.ACCEPTS_LEASE_DENIAL_FIELD_NUMBER, isLeaseRead(waiter));
         return writer.getSlice();
+    }
+
+    /** Returns whether the answer to {@code call} may rest on the leader's lease. A residence check precedes writes. */
+    static boolean isLeaseRead(Call call) {
+        return call.accessesRecords()
+                && !call.canChangeState()
+                && !call.isQuorumRead
+                && !(call instanceof ResidenceCheck);
     }
 
     @Override

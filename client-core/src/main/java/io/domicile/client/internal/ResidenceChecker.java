@@ -153,7 +153,8 @@ final class ResidenceChecker {
                     && failedResponse.getFailure().getCode() == FailureCode.FAILURE_CODE_UNAVAILABLE;
         }
         // A denial is a read. It may predate a call that began after the probe was sent, such as one after a create.
-        return waiter.probeAttemptsAtJoin == probe.attemptCount || (waiter.isQuorumRead && !probe.isQuorumRead);
+        return waiter.probeAttemptsAtJoin == probe.attemptCount
+                || (probe.acceptsLeaseDenial && !Probe.isLeaseRead(waiter));
     }
 
     private static boolean isDenial(ResponseView response) {

@@ -4,6 +4,7 @@ import static io.domicile.client.internal.ScriptedCluster.createRead;
 import static io.domicile.client.internal.ScriptedCluster.createRequest;
 import static io.domicile.client.internal.ScriptedCluster.createWrite;
 import static io.domicile.client.internal.ScriptedCluster.fail;
+import static io.domicile.client.internal.ScriptedCluster.redirect;
 import static io.domicile.client.internal.ScriptedCluster.serve;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND;
 import static io.domicile.protocol.wire.FailureCode.FAILURE_CODE_MOVING;
@@ -116,6 +117,26 @@ class ResidenceTest {
 
         assertThat(early.getFailureCode()).isEqualTo(FAILURE_CODE_CUSTOMER_NOT_FOUND);
         assertThat(late.hasSucceeded()).isTrue();
+    }
+
+    @Test
+    void aDenialUnderTheLeaseEndsOnlyReads() {
+        cluster.script = attempt -> null;
+        cluster.runCall(createRead(1));
+        RecordedCall read = cluster.runCall(createRead(1));
+        RecordedCall write = cluster.runCall(createWrite(1));
+        // The second attempt of the probe follows the start of all calls.
+        cluster.sendResponse(cluster.attempts.get(0), redirect(0, 1));
+        cluster.deliverEvents();
+        assertThat(cluster.attempts.get(1).request().getAcceptsLeaseDenial()).isTrue();
+
+        cluster.sendResponse(cluster.attempts.get(1), fail(FAILURE_CODE_WRONG_JURISDICTION));
+        cluster.deliverEvents();
+
+        assertThat(read.getFailureCode()).isEqualTo(FAILURE_CODE_WRONG_JURISDICTION);
+        assertThat(write.response).isNull();
+        assertThat(cluster.attempts.get(2).isProbe()).isTrue();
+        assertThat(cluster.attempts.get(2).request().getAcceptsLeaseDenial()).isFalse();
     }
 
     @Test

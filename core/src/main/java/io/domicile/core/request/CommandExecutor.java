@@ -198,7 +198,8 @@ public final class CommandExecutor {
             return false;
         } else if (!resident && !acceptsWhileAbsent(request.toMessage(), customer.getAppliedHeader())) {
             // The denial of a probe also ends the writes and quorum reads that wait for it.
-            if ((request.isWrite() || request.hasProbe()) && !customer.tryConfirmByQuorum()) {
+            boolean needsQuorum = request.hasProbe() ? !request.toMessage().getAcceptsLeaseDenial() : request.isWrite();
+            if (needsQuorum && !customer.tryConfirmByQuorum()) {
                 return false;
             }
             answerAbsent(customer, request, responses.bindCall(responder, request.getCallId()));

@@ -127,6 +127,23 @@ class StoppedClockTest {
     }
 
     @Test
+    void refusalAbroadWaitsForAQuorumOnlyIfItEndsAWrite() {
+        FaultScript.run(script -> {
+            script.runForMillis(3_000);
+            long initialWaitCount = script.sumCounters(US, "quorum_waits");
+
+            assertThat(script.call(US, script.createGet("key")).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            assertThat(script.sumCounters(US, "quorum_waits")).isEqualTo(initialWaitCount);
+            assertThat(script.call(US, script.createPut("key", "value"))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_WRONG_JURISDICTION);
+            assertThat(script.sumCounters(US, "quorum_waits")).isEqualTo(initialWaitCount + 1);
+        });
+    }
+
+    @Test
     void formerHomeAnswersNoQuorumLocateFromAbroad() {
         FaultScript.run(script -> {
             SimulatedNode former = script.getNode(EU, script.customer.digest().getInitialHome());
