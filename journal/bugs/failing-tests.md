@@ -1,4 +1,4 @@
-# Failing tests (open)
+# Ten tests failed after five changes had landed side by side
 
 Transactions, the feed, residence filters, backlogs from disk and copies of extents landed side by side, each after its own tests only. The whole suite
 then failed these tests at `b4dbc828`.
@@ -19,5 +19,14 @@ then failed these tests at `b4dbc828`.
 `ClientLimitsIT.survivesUnfinishedFrames` failed once at `5067afdd`, because the node refused connections. It passed in 33 further runs, so the cause is unknown.
 In one sampled run, the heap took at most 428 of its 768 MiB. A failed integration test now shows the logs of stopped nodes.
 
-With [the feed's patch](../unapplied/README.md) and the feed always on, seed 312 violated `RECOVERY`: a customer had records that no prefix of its writes
-produces. The cause is unknown. That patch does not fix seed 143.
+## Causes
+
+| Test | Cause |
+|---|---|
+| `CommandValidationTest`, `DiskBacklogTest` | The tests were outdated. The planted bug is now found by its bytes on the follower's disk. |
+| `BoundedStepsTest`, `ScaleSimulationTest`, `FullDiskTest` | The product: the placement feed's arrays, and residence leases that never ended. |
+| `SurvivorRebuildTest` | [The checker](merge-checker-rejects-recovery.md). So was [seed 312](checker-ignores-resolved-part.md), which had looked like a loss. |
+| `UncommittedCutoverRecoveryTest` | Its setup cut a link for 80 ms to delay a promotion. It now cuts it until the destination is prepared. |
+| Seed 143 | The product: partitions on disjoint nodes never exchanged their hybrid times. |
+| Seed 206 | The product: a payment to an id that was never created stored a fence, which made the id unusable. |
+| `RevokedStatusIT` | The product: a race between the revocation and its own response. |

@@ -1,0 +1,125 @@
+# Journal
+
+Each page records one design decision: the problem, the options with their numbers, and the attempts that failed. Its figures are those of its time; [the manual](../docs/performance.md) has the current ones. [`bugs/`](bugs) has one page per bug.
+
+## The protocol
+
+- [Decisions in the protocol core](core-protocol.md)
+- [A boundary around Raft](raft-boundary.md)
+- [One path into the store](partition-applier.md)
+- [Hybrid time](hybrid-time.md)
+- [Expiry of stored results across clocks](result-expiry.md)
+- [Late placement commands](late-commands.md)
+- [One streaming protocol](streaming.md)
+- [Acknowledged links between nodes](acknowledged-links.md)
+- [Large values on slow links](slow-links.md)
+- [Why not super regions or placement restrictions](placement-elsewhere.md)
+
+## Storage
+
+- [The customer-clustered record store](record-store.md)
+- [The write-ahead log, and the RocksDB store behind it](write-ahead-log.md)
+- [One log for several shards](shared-log.md)
+- [When and how the log commits](log-commits.md)
+- [Reusing log space without zeroing it](log-space-reuse.md)
+- [The customer index outside the heap](customer-index.md)
+- [Reads in place, and the record cache](record-cache.md)
+- [Reads that miss the page cache](cold-reads.md)
+- [Scans over deletion markers](deletion-markers.md)
+- [The record store's background work](store-background-work.md)
+- [Device bytes per write](write-bytes.md)
+- [Large values](large-values.md)
+- [Damage that costs one customer](damage.md)
+- [Failed syncs, unreadable sectors and full disks](device-errors.md)
+
+## Moves and erasure
+
+- [Erasure and moves under load](erasure.md)
+- [Purges without checkpoints](purge-without-checkpoint.md)
+- [Flow control of moves, rebuilds and re-homes](move-flow-control.md)
+- [Receipts on volumes that do not overwrite](volume-check.md)
+- [Client retries and residence checks](client-retries-and-residence.md)
+- [Residence without probes](residence-filters.md)
+
+## Failures and catch-up
+
+- [Takeover, failback and restarts](takeover.md)
+- [The return of a region](failback.md)
+- [The outage and the return of a region](catch-up.md)
+- [Catch-up by what was missed](deltas.md)
+- [Backlogs from the log on disk](disk-backlogs.md)
+- [Merges and rebuilds](merges-and-rebuilds.md)
+- [A second failure during a catch-up](second-failure.md)
+- [Slow nodes](slow-nodes.md)
+- [Spreading maps, and restarting nodes unnoticed](maps-and-restarts.md)
+- [Disk identity and witnesses](disk-identity.md)
+
+## Disaster recovery
+
+- [Recovery after two regions lose state](region-recovery.md)
+- [A recovery refuses to guess the lost history](recovery-attestation.md)
+- [Quarantine](quarantine.md)
+- [The runbook, carried out](runbook.md)
+
+## Features
+
+- [Transactions across customers](transactions.md)
+- [Change feed](change-feed.md)
+- [Listing customers](listing.md)
+- [Expiry of records and of idle journals](expiry.md)
+- [Exporting one version of a customer](consistent-export.md)
+- [Import speed](import.md)
+- [Roles `reader` and `operator`](roles.md)
+- [The web console: nine regions on one page](web-console.md)
+- [Client packaging](client-packaging.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [The main job on the new data path](main-job.md)
+- [The `bank` rate and its tail](performance.md)
+- [The data path: what bounds it, and the first steps](data-path.md)
+- [Where slow writes wait](write-tail.md)
+- [The state machine's half of a write](write-path.md)
+- [What a write still costs](write-cost.md)
+- [The request path: its limit and its cost](request-path.md)
+- [Replication without objects](replication-path.md)
+- [The shard's own time](shard-time.md)
+- [CPU time per operation](cpu-per-operation.md)
+- [The shard's loop, the heap and the warm-up](loop-and-jvm.md)
+- [The CPU time and the tails of the client and the generator](client-cpu.md)
+- [The client's share of the tails, and many clients](client-tails.md)
+- [Fewer, larger transfers between clients and shards](client-transfers.md)
+- [Budgets for clients](client-budgets.md)
+- [HTTP throughput](http-throughput.md)
+- [Overload, hot customers and the loop's scheduler](overload.md)
+- [What the fixes cost the main job](cost-of-fixes.md)
+- [Comparing with RheaKV and etcd](comparison.md)
+
+## Scale
+
+- [Scaling to many machines](scaling.md)
+- [The catalog and the balancer](membership.md)
+- [Bounded steps of the loop](bounded-steps.md)
+- [Idle groups](idle-groups.md)
+- [Scale workloads](scale-workloads.md)
+- [Runs on separate machines](real-machines.md)
+- [`eu` at full size](full-size.md)
+
+## Tests and checks
+
+- [The simulator and the history checker](simulator.md)
+- [Routing and simulating a map that changes](membership-simulation.md)
+- [Old disks in the simulator](old-disks-in-the-simulator.md)
+- [Checking every answer in the load generator](load-generator.md)
+- [A benchmark that cannot flatter](pass-rules.md)
+- [Gaps of the tests on real threads and processes](harness-gaps.md)
+- [Testing an upgrade from the first release](upgrade-test.md)
+- [The duration of the tests](test-time.md)
+- [The independent promise check](promise-check.md)
+- [Independent checks of version 0.3.0](checks-of-0.3.0.md)
+- [Checks of 0.4.0](checks-of-0.4.0.md)
+- [Leads about maps and moves that got no fix](leads-map-and-moves.md)
+- [Leads on discarded entries](leads-on-sequence-offsets.md)
+- [Two suspected losses that did not reproduce](leads-on-votes-and-sparse-files.md)
+- [Bugs, and what found them](bugs.md)
