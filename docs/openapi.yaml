@@ -488,7 +488,7 @@ paths:
   /v1/admin:
     post:
       operationId: administer
-      summary: Change nodes, revoke a user or retire a disk
+      summary: Change nodes or feature levels, revoke a user or retire a disk
       description: The command line uses it. Its bodies are internal to the command line, and may change.
       x-role: operator
       responses:

@@ -20,12 +20,14 @@ import io.domicile.cli.feed.FeedCommand;
 import io.domicile.cli.local.LocalCommand;
 import io.domicile.cli.operator.DiskCommand;
 import io.domicile.cli.operator.HistoryCommand;
+import io.domicile.cli.operator.JurisdictionCommand;
 import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.NodeCommand;
 import io.domicile.cli.operator.ReceiptCommand;
 import io.domicile.cli.operator.RegionCommand;
 import io.domicile.cli.operator.StatusCommand;
 import io.domicile.cli.operator.TransactionAuditCommand;
+import io.domicile.cli.operator.UpgradeCommand;
 import io.domicile.cli.transfer.ExportCommand;
 import io.domicile.cli.transfer.ImportCommand;
 import io.domicile.cli.viewer.ConsoleCommand;
@@ -132,6 +134,8 @@ public final class Main {
                 new ConsoleCommand(console),
                 new NodeCommand(console),
                 new RegionCommand(console),
+                new JurisdictionCommand(console),
+                new UpgradeCommand(console),
                 new TransactionAuditCommand(console),
                 new DiskCommand(console),
                 new MoveCommand(console),

@@ -181,7 +181,9 @@ final class ResultDecoder {
     private String getRegionName(String jurisdictionName, int regionIndex) {
         return topology.getTopology()
                 .findJurisdiction(jurisdictionName)
-                .orElseThrow()
+                .orElseThrow(() -> new DomicileException(
+                        ErrorCode.UNAVAILABLE,
+                        "the client has no map of the added jurisdiction " + jurisdictionName + " yet"))
                 .regions()
                 .get(regionIndex)
                 .name();

@@ -118,6 +118,7 @@ final class OperatorCommands {
     private ShardStatus.Builder describeShard() {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setDiskId(localShard.getDiskId())
+                .setFeatures(localShard.encodeFeatures())
                 .setStoredBytes(store.getStoredBytes())
                 .setCustomerCount(store.getCustomerCount())
                 .setIndexBytes(store.getIndexBytes())

@@ -116,5 +116,8 @@ public final class Limits {
     /** The end of the year 9999. */
     public static final long MAX_DEADLINE_MILLIS = 253_402_300_799_999L;
 
+    /** The ranges of node ids suffice for this many. */
+    public static final int MAX_JURISDICTIONS = 100;
+
     private Limits() {}
 }

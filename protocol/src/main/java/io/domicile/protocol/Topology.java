@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The nodes of a cluster and the placement of partitions on them. Jackson maps it to and from JSON.
@@ -24,13 +25,17 @@ import java.util.stream.IntStream;
  * below {@code partitionCount}; the partition with that index holds the jurisdiction's catalog.
  *
  * @param emulatedDelays round trips that the transport adds; empty in production
+ * @param addedJurisdictions the names of the last {@code jurisdictions}, which were added to the running cluster
  */
 public record Topology(
         String clusterId,
         int partitionCount,
         int shardCount,
         List<Jurisdiction> jurisdictions,
-        List<Delay> emulatedDelays) {
+        List<Delay> emulatedDelays,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<String> addedJurisdictions) {
     public static final int REGION_COUNT = 3;
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,39}");
 
@@ -57,8 +62,13 @@ public record Topology(
             int feedRetentionSeconds,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            List<Backup> backups) {
+            List<Backup> backups,
+
+            @JsonSetter(nulls = Nulls.SET)
+            @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = NoFeaturesFilter.class)
+            FeatureState features) {
         public Jurisdiction {
+            features = features == null ? FeatureState.NONE : features;
             replicas = replicas == null ? List.of() : List.copyOf(replicas);
             // Release 0.2.0 stored names of any size, which made the map too large to send.
             revokedUsers =
@@ -66,7 +76,7 @@ public record Topology(
         }
 
         public Jurisdiction(String name, List<Region> regions, long version, List<List<Replica>> replicas) {
-            this(name, regions, version, replicas, List.of(), 0, List.of());
+            this(name, regions, version, replicas, List.of(), 0, List.of(), FeatureState.NONE);
         }
 
         public Jurisdiction(String name, List<Region> regions) {
@@ -78,14 +88,51 @@ public record Topology(
             Set<User> union = new LinkedHashSet<>(revokedUsers);
             return union.addAll(users)
                     ? new Jurisdiction(
-                            name, regions, version, replicas, List.copyOf(union), feedRetentionSeconds, backups)
+                            name,
+                            regions,
+                            version,
+                            replicas,
+                            List.copyOf(union),
+                            feedRetentionSeconds,
+                            backups,
+                            features)
                     : this;
         }
 
         /** Returns the same version of this map, with other {@code backups}. */
         public Jurisdiction withBackups(List<Backup> newBackups) {
             return new Jurisdiction(
-                    name, regions, version, replicas, revokedUsers, feedRetentionSeconds, List.copyOf(newBackups));
+                    name,
+                    regions,
+                    version,
+                    replicas,
+                    revokedUsers,
+                    feedRetentionSeconds,
+                    List.copyOf(newBackups),
+                    features);
+        }
+
+        /** Returns the same version of this map, which also has the features of {@code state}. */
+        public Jurisdiction withFeatures(FeatureState state) {
+            return features.includes(state)
+                    ? this
+                    : new Jurisdiction(
+                            name,
+                            regions,
+                            version,
+                            replicas,
+                            revokedUsers,
+                            feedRetentionSeconds,
+                            backups,
+                            features.mergeWith(state));
+        }
+
+        /** Lists the nodes that are not removed. */
+        public List<Node> listMembers() {
+            return regions.stream()
+                    .flatMap(region -> region.nodes().stream())
+                    .filter(node -> node.state() != NodeState.REMOVED)
+                    .toList();
         }
 
         public Optional<Backup> findBackup(String backupName) {
@@ -113,6 +160,19 @@ public record Topology(
 
         public Backup asRetired() {
             return new Backup(name, region, host, port, diskId, retentionSeconds, true);
+        }
+    }
+
+    /** Jackson omits a value that the filter equals. */
+    static final class NoFeaturesFilter {
+        @Override
+        public boolean equals(Object value) {
+            return value instanceof NoFeaturesFilter || FeatureState.NONE.equals(value);
+        }
+
+        @Override
+        public int hashCode() {
+            return 0;
         }
     }
 
@@ -205,9 +265,19 @@ public record Topology(
     public Topology {
         jurisdictions = List.copyOf(jurisdictions);
         emulatedDelays = List.copyOf(emulatedDelays);
+        addedJurisdictions = addedJurisdictions == null ? List.of() : List.copyOf(addedJurisdictions);
         require(shardCount >= 1, "shard_count must be at least 1, not " + shardCount);
         require(partitionCount >= shardCount, "partition_count must be at least shard_count, not " + partitionCount);
         require(!jurisdictions.isEmpty(), "jurisdictions is empty");
+        int founderCount = jurisdictions.size() - addedJurisdictions.size();
+        require(
+                founderCount > 0
+                        && jurisdictions.stream()
+                                .skip(founderCount)
+                                .map(Jurisdiction::name)
+                                .toList()
+                                .equals(addedJurisdictions),
+                "added_jurisdictions must name the last jurisdictions, in their order");
         Set<String> names = new HashSet<>();
         Set<Integer> nodeIds = new HashSet<>();
         for (Jurisdiction jurisdiction : jurisdictions) {
@@ -230,15 +300,53 @@ public record Topology(
         }
     }
 
+    public Topology(
+            String clusterId,
+            int partitionCount,
+            int shardCount,
+            List<Jurisdiction> jurisdictions,
+            List<Delay> emulatedDelays) {
+        this(clusterId, partitionCount, shardCount, jurisdictions, emulatedDelays, List.of());
+    }
+
+    /** Returns this topology with other maps of the same jurisdictions. */
+    public Topology withMaps(List<Jurisdiction> maps) {
+        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays, addedJurisdictions);
+    }
+
+    /** Returns this topology with a further jurisdiction at the end. */
+    public Topology withAddedJurisdiction(Jurisdiction map) {
+        return new Topology(
+                clusterId,
+                partitionCount,
+                shardCount,
+                Stream.concat(jurisdictions.stream(), Stream.of(map)).toList(),
+                emulatedDelays,
+                Stream.concat(addedJurisdictions.stream(), Stream.of(map.name()))
+                        .toList());
+    }
+
+    /** Returns the names of the jurisdictions with which the cluster was created. */
+    public List<String> listFounderNames() {
+        return listJurisdictionNames().subList(0, jurisdictions.size() - addedJurisdictions.size());
+    }
+
+    /** Returns the features that any map has as active. Every node had stored them as required before. */
+    public FeatureSet mergeActiveFeatures() {
+        return jurisdictions.stream()
+                .map(map -> map.features().active())
+                .reduce(FeatureSet.NONE, FeatureSet::mergeWith);
+    }
+
     /**
-     * Returns this topology with the newer of its own map and {@code update}. The result has the revocations of both,
+     * Returns this topology with the newer of its own map and {@code update}. The result has the revocations and features of both,
      * because a map that follows a loss of data can lack some.
      */
     public Topology withJurisdiction(Jurisdiction update) {
         List<Jurisdiction> merged = jurisdictions.stream()
                 .map(known -> known.name().equals(update.name()) ? mergeMaps(known, update) : known)
                 .toList();
-        return new Topology(clusterId, partitionCount, shardCount, merged, emulatedDelays);
+        return withMaps(merged);
     }
 
     /** Returns only the names and addresses, whose size does not depend on the number of partitions. */
@@ -246,7 +354,7 @@ public record Topology(
         List<Jurisdiction> maps = jurisdictions.stream()
                 .map(map -> new Jurisdiction(map.name(), map.regions(), map.version(), List.of()))
                 .toList();
-        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
+        return withMaps(maps);
     }
 
     /** Returns only what a client of release 0.3.0 can parse. */
@@ -417,8 +525,8 @@ public record Topology(
 
     private static Jurisdiction mergeMaps(Jurisdiction known, Jurisdiction update) {
         return update.version() > known.version()
-                ? update.withRevokedUsers(known.revokedUsers())
-                : known.withRevokedUsers(update.revokedUsers());
+                ? update.withRevokedUsers(known.revokedUsers()).withFeatures(known.features())
+                : known.withRevokedUsers(update.revokedUsers()).withFeatures(update.features());
     }
 
     private long getFirstPrefix(int partition) {

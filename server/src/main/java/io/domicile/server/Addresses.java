@@ -10,6 +10,7 @@ import java.net.NetworkInterface;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,9 @@ final class Addresses {
     private Addresses() {}
 
     static Topology applyOverrides(Topology topology, Map<String, AddressOverride> overrides) {
-        return new Topology(
-                topology.clusterId(),
-                topology.partitionCount(),
-                topology.shardCount(),
-                topology.jurisdictions().stream()
-                        .map(map -> replaceNodes(map, node -> applyOverride(node, overrides.get(node.name()))))
-                        .toList(),
-                topology.emulatedDelays());
+        return topology.withMaps(topology.jurisdictions().stream()
+                .map(map -> replaceNodes(map, node -> applyOverride(node, overrides.get(node.name()))))
+                .toList());
     }
 
     static Topology.Node applyOverride(Topology.Node node, @Nullable AddressOverride override) {
@@ -51,26 +47,17 @@ final class Addresses {
                         .equals(replaceNodes(second, clearAddress).regions());
     }
 
-    /** Returns one error for each node whose address in {@code configured} differs from that in {@code current}. */
-    static List<String> describeConflicts(Topology configured, Topology current) {
-        List<String> errors = new ArrayList<>();
-        for (Topology.Node node : current.listNodes()) {
-            String address = formatAddress(node);
-            String configuredAddress = configured
-                    .findNode(node.name())
-                    .map(Addresses::formatAddress)
-                    .orElse(address);
-            if (node.state() != Topology.NodeState.REMOVED && !configuredAddress.equals(address)) {
-                errors.add("topology_file has node " + node.name() + " at " + configuredAddress + ", but version "
-                        + current.locateNode(node.id()).jurisdiction().version() + " of the map has it at " + address
-                        + ", which nodes and clients dial. Editing topology_file does not change the map: restore the"
-                        + " file and the address, and then replace the node with 'domicile node add' and 'node drain'");
-            }
-        }
-        return errors;
+    /** Returns a warning if {@code current} has the node at another address than its topology file does. */
+    static Optional<String> describeConflict(Topology.Node configured, Topology current) {
+        String address = formatAddress(current.getNode(configured.id()));
+        return address.equals(formatAddress(configured))
+                ? Optional.empty()
+                : Optional.of("topology_file has node " + configured.name() + " at " + formatAddress(configured)
+                        + ", but the map has it at " + address
+                        + ", which applies. Only 'domicile node set-address' changes the map");
     }
 
-    private static String formatAddress(Topology.Node node) {
+    static String formatAddress(Topology.Node node) {
         return node.host() + " (ports " + node.port() + ", " + node.httpPort() + ", " + node.borderPort() + ")";
     }
 
@@ -86,7 +73,8 @@ final class Addresses {
                 map.replicas(),
                 map.revokedUsers(),
                 map.feedRetentionSeconds(),
-                map.backups());
+                map.backups(),
+                map.features());
     }
 
     /** Returns the addresses of {@code host} that this machine has, or else the first. */

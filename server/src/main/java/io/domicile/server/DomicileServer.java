@@ -81,6 +81,7 @@ public final class DomicileServer implements AutoCloseable {
     private final NodeSetup setup;
     private final DataDirectory directory;
     private final TopologyHolder holder;
+    private final Topology.Node listenAddress;
     private final NodeTls tls;
     private final SettingsFile settingsFile;
     private final SecretVerifier secretVerifier;
@@ -123,6 +124,7 @@ public final class DomicileServer implements AutoCloseable {
         this.setup = setup;
         this.directory = directory;
         this.holder = holder;
+        this.listenAddress = setup.getListenAddress(holder.getTopology());
         this.tls = setup.certificates.getTls();
         this.metrics = new NodeMetrics(setup.location.regionIndex());
         this.shardLoops = EventLoops.createPacedGroup(
@@ -197,10 +199,10 @@ public final class DomicileServer implements AutoCloseable {
         LOG.info(
                 "Node {} listens on {}: port {}, border port {}, HTTP port {}",
                 setup.node.name(),
-                setup.node.host(),
-                setup.node.port(),
-                setup.node.borderPort(),
-                setup.node.httpPort());
+                server.listenAddress.host(),
+                server.listenAddress.port(),
+                server.listenAddress.borderPort(),
+                server.listenAddress.httpPort());
         return server;
     }
 
@@ -309,6 +311,7 @@ public final class DomicileServer implements AutoCloseable {
         });
         holder.addListener(this::handleTopologyChange);
         holder.setExclusionListener(() -> stopWithReason(TopologyHolder.describeExclusion(setup.node)));
+        holder.setUnsupportedListener(this::stopWithReason);
         holder.setTrustCheck(() -> shards.stream().anyMatch(ShardRunner::hasTrustedReplica));
         ShardDiskListener listener = new ShardDiskListener();
         shards.forEach(shard -> shard.start(listener));
@@ -341,7 +344,7 @@ public final class DomicileServer implements AutoCloseable {
         shards.forEach(ShardRunner::notifyListening);
         bindShardPort(
                 "port",
-                setup.node.port(),
+                listenAddress.port(),
                 tls.local(),
                 limits.handshakes(),
                 (shard, connection) -> shard.acceptLocalConnection(connection, limits));
@@ -349,7 +352,7 @@ public final class DomicileServer implements AutoCloseable {
         if (borderTls != null) {
             bindShardPort(
                     "border_port",
-                    setup.node.borderPort(),
+                    listenAddress.borderPort(),
                     borderTls,
                     PortLimits.createForProcess("border_port").handshakes(),
                     ShardConnections::acceptBorderConnection);
@@ -372,7 +375,7 @@ public final class DomicileServer implements AutoCloseable {
         httpApi = api;
         gossip.exchangeLocalMaps().join();
         firstMapExchange.complete(null);
-        bindPort("http_port", setup.node.httpPort(), address -> api.bind(httpLoops, address));
+        bindPort("http_port", listenAddress.httpPort(), address -> api.bind(httpLoops, address));
         if (setup.config.healthPort() != null) {
             bindPort("health_port", setup.config.healthPort(), address -> api.bindHealthPort(serviceLoop, address));
         }
@@ -433,6 +436,10 @@ public final class DomicileServer implements AutoCloseable {
         if (topology.getNode(setup.node.id()).state() == Topology.NodeState.REMOVED) {
             stopWithReason(TopologyHolder.describeRemoval(setup.node));
         }
+        String address = Addresses.formatAddress(setup.getListenAddress(topology));
+        if (!address.equals(Addresses.formatAddress(listenAddress))) {
+            stopWithReason("the map now has this node at " + address + "; start it again to listen there");
+        }
     }
 
     private void stopWithReason(String reason) {
@@ -478,12 +485,12 @@ public final class DomicileServer implements AutoCloseable {
     }
 
     private void bindPort(String name, int port, Function<InetSocketAddress, ChannelFuture> binder) throws IOException {
-        for (InetAddress address : Addresses.listLocalAddresses(setup.node.host())) {
+        for (InetAddress address : Addresses.listLocalAddresses(listenAddress.host())) {
             ChannelFuture binding =
                     binder.apply(new InetSocketAddress(address, port)).awaitUninterruptibly();
             if (!binding.isSuccess()) {
                 throw new IOException(
-                        "cannot listen on " + setup.node.host() + ":" + port + " (" + name + "): " + binding.cause(),
+                        "cannot listen on " + listenAddress.host() + ":" + port + " (" + name + "): " + binding.cause(),
                         binding.cause());
             }
         }

@@ -28,7 +28,7 @@ final class NodeSetup {
     /** The topology file, whose maps may be outdated. */
     final Topology topology;
 
-    /** This node, with the address to bind. */
+    /** This node, with the address in the topology file. */
     final Topology.Node node;
 
     final Topology.Location location;
@@ -52,7 +52,7 @@ final class NodeSetup {
         this.diskDecorator = diskDecorator;
         this.config = config;
         topology = readTopology(config.topologyFile());
-        node = Addresses.applyOverride(findNode("node", config.node()), config.listen());
+        node = findNode("node", config.node());
         TopologyHolder.requireNotRemoved(topology, node.id());
         location = topology.locateNode(node.id());
         getDialOverrides().keySet().forEach(name -> findNode("dial_overrides", name));
@@ -77,6 +77,11 @@ final class NodeSetup {
     ShardSettings createShardSettings() {
         return ShardSettings.fitToMemory(
                 getShardMemoryBytes(), Runtime.getRuntime().maxMemory() / topology.shardCount());
+    }
+
+    /** Returns this node with the address to bind. */
+    Topology.Node getListenAddress(Topology current) {
+        return Addresses.applyOverride(current.getNode(node.id()), config.listen());
     }
 
     /** Returns {@code current} with the addresses at which this node reaches the others. */

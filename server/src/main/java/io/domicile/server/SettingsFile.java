@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file in which a data directory records the verified secret's fingerprint and the list of jurisdictions. A missing
+ * The file in which a data directory records the verified secret's fingerprint and the founding jurisdictions. A missing
  * or damaged file only makes the node verify them again. Thread-safe.
  */
 public final class SettingsFile implements AutoCloseable {
@@ -38,7 +38,7 @@ public final class SettingsFile implements AutoCloseable {
     /** Reads the file of the locked data directory, and throws {@link IllegalArgumentException} if it has other settings. */
     SettingsFile(NodeSetup setup) throws IOException {
         file = setup.config.dataDirectory().resolve(FILE_NAME);
-        configured = new Settings(setup.secretFingerprint, setup.topology.listJurisdictionNames());
+        configured = new Settings(setup.secretFingerprint, setup.topology.listFounderNames());
         Optional<Settings> contents = readSettings(file);
         wasPresent = contents.isPresent();
         Settings stored = contents.orElse(configured);

@@ -2,6 +2,8 @@ package io.domicile.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
@@ -38,7 +40,10 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     /** Room for six replicas of a partition in one map. A map lists none before its first edit. */
     private static final int PADDING_BYTES_PER_PARTITION = 512;
 
-    /** Version 2 adds the optional former names of regions. */
+    /**
+     * Version 2 adds the optional former names of regions. The file's version is this plus the required feature level, so
+     * a release below that level stops before it opens a log.
+     */
     private static final int FORMAT_VERSION = 2;
 
     /** The catalog agent and other nodes offer a dropped map again. */
@@ -51,7 +56,6 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
 
     private final Path file;
     private final TopologyFileWriter fileWriter;
-    private final Topology configured;
     private final int nodeId;
     private final List<Consumer<Topology>> preparers = new CopyOnWriteArrayList<>();
     private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
@@ -65,6 +69,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Topology current;
     private volatile Runnable exclusionListener = () -> {};
+    private volatile Consumer<String> unsupportedListener = _ -> {};
     private volatile BooleanSupplier trustCheck = () -> false;
 
     /** Includes the maps that are not durable yet, so that a full or hung disk delays no revocation. */
@@ -74,13 +79,13 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     TopologyHolder(Path dataDirectory, Topology configured, int nodeId) throws IOException {
         this.file = dataDirectory.resolve(FILE_NAME);
         this.fileWriter = new TopologyFileWriter(dataDirectory);
-        this.configured = configured;
         this.nodeId = nodeId;
         Optional<Topology> stored = readStoredTopology(dataDirectory);
         current = mergeAtStart(configured, stored.orElse(configured));
         requireNotRemoved(current, nodeId);
+        requireSupported(current);
         newest = current;
-        Addresses.describeConflicts(configured, current).forEach(LOG::error);
+        Addresses.describeConflict(configured.getNode(nodeId), current).ifPresent(LOG::warn);
         if (!stored.equals(Optional.of(current)) || !fileWriter.hasSpareFile()) {
             try {
                 writeFile(current);
@@ -98,11 +103,29 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     private static Topology revertNewerMaps(Topology merged, Topology stored) {
         List<Topology.Jurisdiction> maps = merged.jurisdictions().stream()
                 .map(map -> stored.findJurisdiction(map.name())
-                        .filter(storedMap -> storedMap.version() < map.version())
+                        .filter(storedMap -> storedMap.version() < map.version()
+                                || !storedMap.features().includes(map.features()))
                         .orElse(map))
                 .toList();
-        return new Topology(
-                merged.clusterId(), merged.partitionCount(), merged.shardCount(), maps, merged.emulatedDelays());
+        return merged.withMaps(maps);
+    }
+
+    private void requireSupported(Topology topology) {
+        FeatureSet supported = FeatureSet.getSupported(topology);
+        FeatureSet required = getOwnMap(topology).features().required();
+        if (!supported.includes(required)) {
+            String reason = "the cluster requires " + supported.describeLack(required)
+                    + (supported.level() < required.level()
+                            ? ", but this release supports only level " + supported.level()
+                                    + "; install the release of the other nodes"
+                            : ", which topology_file lacks; install the files that 'jurisdiction add' has written");
+            unsupportedListener.accept(reason);
+            throw new IllegalArgumentException(reason);
+        }
+    }
+
+    private Topology.Jurisdiction getOwnMap(Topology topology) {
+        return topology.locateNode(nodeId).jurisdiction();
     }
 
     static void requireNotRemoved(Topology topology, int nodeId) {
@@ -161,6 +184,11 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         exclusionListener = listener;
     }
 
+    /** Sets the action for a required feature that this node lacks. It receives the reason. */
+    void setUnsupportedListener(Consumer<String> listener) {
+        unsupportedListener = listener;
+    }
+
     /** Calls {@code listener} with each new topology, once {@link #getTopology} returns it. */
     void addListener(Consumer<Topology> listener) {
         listeners.add(listener);
@@ -177,6 +205,15 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                 continue;
             }
             installMap(map);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // adoptMap logs its failures.
+    public void offerFeatures(FeatureState features) {
+        Topology.Jurisdiction map = getOwnMap(current);
+        if (!map.features().includes(features)) {
+            installMap(map.withFeatures(features));
         }
     }
 
@@ -235,6 +272,7 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                 writeFile(current.withJurisdiction(MapEdits.markRemoved(current, nodeName)));
                 throw new IllegalArgumentException("it lacks node " + nodeName + " with id " + nodeId);
             }
+            requireSupported(merged);
             writeFile(merged);
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot adopt version {} of a map: {}", map.version(), e.toString());
@@ -245,7 +283,6 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
                 map.version(),
                 map.name(),
                 map.revokedUsers().size());
-        Addresses.describeConflicts(configured, merged).forEach(LOG::error);
         preparers.forEach(preparer -> preparer.accept(merged));
         current = merged;
         listeners.forEach(listener -> listener.accept(merged));
@@ -256,6 +293,12 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
         if (stored.partitionCount() != configured.partitionCount()) {
             throw new IllegalArgumentException("topology_file has partition_count " + configured.partitionCount()
                     + ", but the data directory was created with " + stored.partitionCount());
+        }
+        List<String> added = configured.addedJurisdictions();
+        if (!added.stream().limit(stored.addedJurisdictions().size()).toList().equals(stored.addedJurisdictions())) {
+            throw new IllegalArgumentException("topology_file adds the jurisdictions " + added + ", but " + file
+                    + " has " + stored.addedJurisdictions()
+                    + "; the list can only grow, so install the files that 'jurisdiction add' has written");
         }
         Topology merged = configured;
         for (Topology.Jurisdiction map : stored.jurisdictions()) {
@@ -283,17 +326,26 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
             // Read first, because another version may have other fields.
             JsonNode document = StrictJson.parseFile(file, JsonNode.class);
             JsonNode version = document.path("format_version");
-            if (version.asInt() < 1 || version.asInt() > FORMAT_VERSION) {
+            int maxVersion = FORMAT_VERSION + FeatureSet.HIGHEST.level();
+            if (version.asInt() < 1 || version.asInt() > maxVersion) {
                 throw new IOException(file + " has format_version " + version + ", but this release reads only 1 to "
-                        + FORMAT_VERSION);
+                        + maxVersion + "; after 'upgrade finalize' there is no way back to an earlier release");
             }
             if (document.path("checksum").asLong() != computeChecksum(document.path("topology"))) {
                 throw new IOException(describeDamage(file, "its checksum does not match"));
             }
-            return Optional.of(StrictJson.parseFile(file, StoredTopology.class).topology());
+            Topology topology = StrictJson.parseFile(file, StoredTopology.class).topology();
+            if (topology.jurisdictions().stream().allMatch(map -> version.asInt() > computeFormatVersion(map))) {
+                throw new IOException(describeDamage(file, "its format_version exceeds its feature level"));
+            }
+            return Optional.of(topology);
         } catch (InvalidJsonException e) {
             throw new IOException(describeDamage(file, String.valueOf(e.getMessage())), e);
         }
+    }
+
+    private static int computeFormatVersion(Topology.Jurisdiction ownMap) {
+        return FORMAT_VERSION + ownMap.features().required().level();
     }
 
     private static String describeDamage(Path file, String cause) {
@@ -308,8 +360,9 @@ public final class TopologyHolder implements TopologySource, AutoCloseable {
     }
 
     private void writeFile(Topology topology) throws IOException {
+        int formatVersion = computeFormatVersion(getOwnMap(topology));
         String json = new String(
-                StrictJson.encode(new StoredTopology(FORMAT_VERSION, computeChecksum(topology), topology)),
+                StrictJson.encode(new StoredTopology(formatVersion, computeChecksum(topology), topology)),
                 StandardCharsets.UTF_8);
         int partitionCount =
                 topology.partitionCount() * topology.jurisdictions().size();

@@ -52,7 +52,7 @@ class NodeConfigTest {
     void appliesListenAndDialOverridesSeparately() throws IOException {
         NodeSetup setup = new NodeSetup(readConfig(JSON));
 
-        assertThat(setup.node.port()).isEqualTo(7000);
+        assertThat(setup.getListenAddress(setup.topology).port()).isEqualTo(7000);
         assertThat(setup.applyDialOverrides(setup.topology).getNode(0).port()).isZero();
         assertThat(setup.applyDialOverrides(setup.topology).getNode(3).borderPort())
                 .isEqualTo(7001);

@@ -26,7 +26,6 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.server.admin.AdminRequest;
-import io.domicile.transport.Connection;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -116,7 +115,7 @@ class RoleTest extends ClusterFixture {
                 assertThat(sendHello(
                                 "eu-monitor",
                                 nodes.getAddress("eu-1-0").port(),
-                                createHello(ConnectionKind.CONNECTION_KIND_CLIENT)))
+                                nodes.createHello(ConnectionKind.CONNECTION_KIND_CLIENT)))
                         .contains("not monitor");
             } else {
                 checkClientPort(role);
@@ -235,31 +234,22 @@ class RoleTest extends ClusterFixture {
     /** No user may open a link, exchange maps, or use the border port. */
     private void checkNodeConnections(String role) throws IOException {
         NodeConfig.AddressOverride address = nodes.getAddress("eu-1-0");
-        Hello.Builder peer = createHello(ConnectionKind.CONNECTION_KIND_PEER);
+        Hello.Builder peer = nodes.createHello(ConnectionKind.CONNECTION_KIND_PEER);
         assertThat(sendHello("eu-2-0", address.port(), peer)).as("the control").isEmpty();
         assertThat(sendHello("eu-" + role, address.port(), peer)).isNotEmpty();
         assertThat(sendHello("eu-" + role, address.port(), peer.setMaps(MapOffer.getDefaultInstance())))
                 .isNotEmpty();
         for (ConnectionKind kind :
                 List.of(ConnectionKind.CONNECTION_KIND_CLIENT, ConnectionKind.CONNECTION_KIND_BORDER)) {
-            assertThatThrownBy(() -> sendHello("eu-" + role, address.borderPort(), createHello(kind)))
+            assertThatThrownBy(() -> sendHello("eu-" + role, address.borderPort(), nodes.createHello(kind)))
                     .isInstanceOf(IOException.class);
         }
-        assertThat(sendHello("us-1-0", address.borderPort(), createHello(ConnectionKind.CONNECTION_KIND_BORDER)))
+        assertThat(sendHello("us-1-0", address.borderPort(), nodes.createHello(ConnectionKind.CONNECTION_KIND_BORDER)))
                 .as("the control")
                 .isEmpty();
-        assertThat(sendHello("us-" + role, address.borderPort(), createHello(ConnectionKind.CONNECTION_KIND_BORDER)))
+        assertThat(sendHello(
+                        "us-" + role, address.borderPort(), nodes.createHello(ConnectionKind.CONNECTION_KIND_BORDER)))
                 .isNotEmpty();
-    }
-
-    private Hello.Builder createHello(ConnectionKind kind) throws IOException {
-        return Hello.newBuilder()
-                .setFormatVersion(Connection.getFormatVersion(kind))
-                .setKind(kind)
-                .setPartitionCount(nodes.getTopology().partitionCount())
-                .setShardCount(nodes.getTopology().shardCount())
-                .setSecretFingerprint(new NodeSetup(nodes.createConfig("eu-1-0")).secretFingerprint)
-                .addAllJurisdictions(nodes.getTopology().listJurisdictionNames());
     }
 
     /** Returns the refusal, or the empty string. */

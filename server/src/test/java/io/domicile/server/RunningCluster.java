@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ConnectionKind;
+import io.domicile.protocol.wire.Hello;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.Disk;
+import io.domicile.transport.Connection;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -167,6 +170,17 @@ final class RunningCluster {
                 DomicileServer.start(createConfig(node), false, disk -> diskDecorator.apply(node, disk));
         servers.put(node, server);
         return server;
+    }
+
+    /** Returns the first frame of a node at feature level 0. */
+    Hello.Builder createHello(ConnectionKind kind) throws IOException {
+        return Hello.newBuilder()
+                .setFormatVersion(Connection.getFormatVersion(kind))
+                .setKind(kind)
+                .setPartitionCount(topology.partitionCount())
+                .setShardCount(topology.shardCount())
+                .setSecretFingerprint(new NodeSetup(createConfig("eu-1-0")).secretFingerprint)
+                .addAllJurisdictions(topology.listJurisdictionNames());
     }
 
     NodeConfig createConfig(String node) {

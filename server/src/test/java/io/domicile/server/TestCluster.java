@@ -128,4 +128,16 @@ public final class TestCluster {
         return Addresses.applyOverrides(
                 topology, Map.of(nodeName, new NodeConfig.AddressOverride(null, port, port, null)));
     }
+
+    /** Returns {@code topology} with an added jurisdiction of three nodes, which has no certificates. */
+    static Topology addJurisdiction(Topology topology, String name) {
+        return topology.withAddedJurisdiction(new Topology.Jurisdiction(
+                name,
+                IntStream.rangeClosed(1, Topology.REGION_COUNT)
+                        .mapToObj(index -> new Topology.Region(
+                                name + "-" + index,
+                                List.of(new Topology.Node(
+                                        100 + index, name + "-" + index + "-0", "127.0.0.1", 0, 0, 0))))
+                        .toList()));
+    }
 }

@@ -7,6 +7,8 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
@@ -41,7 +43,7 @@ class TopologyHolderTest {
     @Test
     void logsAnEditedAddressThatANewerMapOverrides() throws IOException {
         Topology readdressed =
-                Addresses.applyOverrides(initial, Map.of("eu-2-0", new AddressOverride("localhost", 7, 8, 9)));
+                Addresses.applyOverrides(initial, Map.of("eu-1-0", new AddressOverride("localhost", 7, 8, 9)));
         Logger logger = (Logger) LoggerFactory.getLogger(TopologyHolder.class);
         ListAppender<ILoggingEvent> events = new ListAppender<>();
         events.start();
@@ -54,10 +56,62 @@ class TopologyHolderTest {
         }
 
         assertThat(events.list)
-                .filteredOn(event -> event.getLevel() == Level.ERROR)
+                .filteredOn(event -> event.getLevel() == Level.WARN)
                 .map(ILoggingEvent::getFormattedMessage)
-                .hasSize(2)
-                .allSatisfy(message -> assertThat(message).contains("eu-2-0 at localhost", "has it at 127.0.0.1"));
+                .hasSize(1)
+                .allSatisfy(message -> assertThat(message).contains("eu-1-0 at localhost", "has it at 127.0.0.1"));
+    }
+
+    @Test
+    void storesARequiredLevelWithAFormatThatThePreviousLevelRefuses() throws IOException {
+        Path file = directory.resolve("topology.json");
+        try (TopologyHolder holder = openHolder(initial)) {
+            holder.installMap(grownMap).join();
+            assertThat(file).content().contains("\"format_version\":2").doesNotContain("features");
+            holder.offerFeatures(new FeatureState(FeatureSet.HIGHEST, FeatureSet.NONE));
+            // A newer map from after a recovery lacks the level.
+            holder.installMap(TestCluster.removeNode(
+                            holder.getTopology()
+                                    .withMaps(List.of(
+                                            grownMap, initial.jurisdictions().getLast())),
+                            "eu-1-1"))
+                    .join();
+        }
+
+        assertThat(file).content().contains("\"format_version\":3");
+        assertThat(openHolder(initial)
+                        .getTopology()
+                        .jurisdictions()
+                        .getFirst()
+                        .features()
+                        .required())
+                .isEqualTo(FeatureSet.HIGHEST);
+    }
+
+    @Test
+    void adoptsNoMapThatRequiresWhatTheNodeLacks() throws IOException {
+        List<String> reasons = new ArrayList<>();
+        try (TopologyHolder holder = openHolder(initial)) {
+            holder.setUnsupportedListener(reasons::add);
+            holder.offerFeatures(FeatureState.createActive(new FeatureSet(99, List.of())));
+            holder.offerFeatures(FeatureState.createActive(new FeatureSet(1, List.of("uk"))));
+        }
+
+        assertThat(reasons)
+                .satisfiesExactly(
+                        reason -> assertThat(reason).contains("feature level 99", "install the release"),
+                        reason -> assertThat(reason).contains("jurisdiction uk", "topology_file lacks"));
+        assertThat(TopologyHolder.readStoredTopology(directory)).contains(initial);
+    }
+
+    @Test
+    void refusesATopologyFileThatDropsOrReplacesAnAddedJurisdiction() throws IOException {
+        openHolder(initial).close();
+        openHolder(TestCluster.addJurisdiction(initial, "uk")).close();
+
+        for (Topology configured : List.of(initial, TestCluster.addJurisdiction(initial, "ch"))) {
+            assertThatThrownBy(() -> openHolder(configured)).hasMessageContainingAll("[uk]", "can only grow");
+        }
     }
 
     @Test
@@ -204,8 +258,8 @@ class TopologyHolderTest {
 
     @Test
     void refusesAnotherFormatVersionAndADamagedFile() throws IOException {
-        Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 3, \"maps\": []}");
-        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 3");
+        Files.writeString(directory.resolve("topology.json"), "{\"format_version\": 4, \"maps\": []}");
+        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 4");
 
         Files.writeString(directory.resolve("topology.json"), "{\"format_ver");
         assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("is damaged");

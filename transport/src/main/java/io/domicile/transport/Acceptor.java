@@ -3,12 +3,14 @@ package io.domicile.transport;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digester;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.MapOffer;
 import io.domicile.protocol.wire.Welcome;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -193,14 +195,40 @@ public final class Acceptor {
      */
     private Welcome exchangeMaps(Topology topology, Identity peer, Hello hello) throws HandshakeException {
         require(peer.role() == Role.NODE, "only a node can exchange maps, and " + peer.name() + " is none");
-        if (!topologySource.isRevoked(peer) && hello.getMaps().getMapsJsonCount() > 0) {
-            topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
+        if (!topologySource.isRevoked(peer)) {
+            offerFeatures(hello);
+            if (hello.getMaps().getMapsJsonCount() > 0) {
+                topologySource.offerMaps(MapOffers.parseMaps(hello.getMaps(), peer, tls.getIdentity()));
+            }
+        }
+        MapOffer.Builder reply = MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()).toBuilder();
+        if (hello.getFeatures().getSupported().getLevel()
+                < topology.mergeActiveFeatures().level()) {
+            // It could not parse them, and would then miss the features in this reply.
+            reply.clearMapsJson();
         }
         return startWelcome(hello)
+                .setFeatures(MapOffers.encodeFeatures(topology, tls.getIdentity()))
                 .setHasVerifiedSecret(hasVerifiedSecret.getAsBoolean())
-                .setMaps(MapOffers.createReply(topology, tls.getIdentity(), peer, hello.getMaps()).toBuilder()
-                        .setHasTrustedReplica(topologySource.hasTrustedReplica()))
+                .setMaps(reply.setHasTrustedReplica(topologySource.hasTrustedReplica()))
                 .build();
+    }
+
+    /** A node of another jurisdiction must not be able to stop this one. */
+    private void offerFeatures(Hello hello) {
+        if (hello.getKind() == ConnectionKind.CONNECTION_KIND_PEER) {
+            topologySource.offerFeatures(FeatureState.decode(hello.getFeatures()));
+        }
+    }
+
+    /** A refused initiator exchanges maps, after which both peers have the same features, or one has stopped. */
+    private void checkFeatures(Topology topology, Hello hello) throws HandshakeException {
+        if (hello.getKind() == ConnectionKind.CONNECTION_KIND_PEER) {
+            offerFeatures(hello);
+            Optional<String> refusal = MapOffers.getFeatures(topology, tls.getIdentity())
+                    .findPeerRefusal(FeatureState.decode(hello.getFeatures()));
+            require(refusal.isEmpty(), refusal.orElse(""));
+        }
     }
 
     private static Welcome.Builder startWelcome(Hello hello) {
@@ -287,6 +315,7 @@ public final class Acceptor {
                     return;
                 }
                 checkMembership(topology, peer, hello);
+                checkFeatures(topology, hello);
             } catch (HandshakeException e) {
                 LOG.warn("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
                 Welcome.Builder refusal = startWelcome(hello).setRefusal(String.valueOf(e.getMessage()));

@@ -26,6 +26,7 @@ public final class Connection {
     public static final int FORMAT_VERSION = 3;
 
     /** The same between nodes. */
+    // Never raise it: two releases must connect during an upgrade. A new message needs a level of FeatureSet.
     private static final int NODE_FORMAT_VERSION = 5;
 
     /**

@@ -1,5 +1,6 @@
 package io.domicile.transport;
 
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -49,7 +50,8 @@ public final class Connector {
             List<Topology.Jurisdiction> maps,
             List<Topology.User> revokedUsers,
             boolean hasTrustedReplica,
-            boolean hasVerifiedSecret) {}
+            boolean hasVerifiedSecret,
+            FeatureState features) {}
 
     /** What a client needs to route requests. */
     public static final class ClusterDescription {
@@ -211,7 +213,8 @@ public final class Connector {
                                 MapOffers.parseMaps(welcome.getMaps(), expected, tls.getIdentity()),
                                 MapOffers.listRevocations(welcome.getMaps(), topology),
                                 welcome.getMaps().getHasTrustedReplica(),
-                                welcome.getHasVerifiedSecret());
+                                welcome.getHasVerifiedSecret(),
+                                FeatureState.decode(welcome.getFeatures()));
                     }
                 };
         CompletableFuture<MapReply> result = new CompletableFuture<>();
@@ -241,12 +244,13 @@ public final class Connector {
     }
 
     private Hello.Builder createHello(Topology topology, ConnectionKind kind) {
-        return SettingsComparison.addSettings(
-                createHello()
-                        .setFormatVersion(Connection.getFormatVersion(kind))
-                        .setKind(kind),
-                topology,
-                secretFingerprint);
+        Hello.Builder hello = createHello()
+                .setFormatVersion(Connection.getFormatVersion(kind))
+                .setKind(kind);
+        if (kind != ConnectionKind.CONNECTION_KIND_CLIENT) {
+            hello.setFeatures(MapOffers.encodeFeatures(topology, tls.getIdentity()));
+        }
+        return SettingsComparison.addSettings(hello, topology, secretFingerprint);
     }
 
     private static Hello.Builder createHello() {

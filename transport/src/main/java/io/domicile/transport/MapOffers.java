@@ -2,9 +2,12 @@ package io.domicile.transport;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MapOffer;
+import io.domicile.protocol.wire.NodeFeatures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,15 @@ final class MapOffers {
             maps.add(map);
         }
         return maps;
+    }
+
+    /** Returns the features of the node with {@code identity}. */
+    static NodeFeatures encodeFeatures(Topology topology, Identity identity) {
+        return getFeatures(topology, identity).encode(FeatureSet.getSupported(topology));
+    }
+
+    static FeatureState getFeatures(Topology topology, Identity identity) {
+        return topology.findJurisdiction(identity.jurisdiction()).orElseThrow().features();
     }
 
     /** Lists the revoked users of {@code reply}, and its removed nodes that {@code topology} has lost. */

@@ -1,5 +1,6 @@
 package io.domicile.transport;
 
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
@@ -13,7 +14,7 @@ final class SettingsComparison {
 
     static Hello.Builder addSettings(Hello.Builder hello, Topology topology, String secretFingerprint) {
         if (hello.getKind() != ConnectionKind.CONNECTION_KIND_CLIENT) {
-            hello.addAllJurisdictions(topology.listJurisdictionNames());
+            hello.addAllJurisdictions(topology.listFounderNames());
             topology.jurisdictions().stream()
                     .filter(map -> map.version() == 0)
                     .forEach(map -> hello.putInitialMapChecksums(map.name(), computeChecksum(map)));
@@ -40,9 +41,14 @@ final class SettingsComparison {
         if (isClient) {
             return Optional.empty();
         }
-        if (!hello.getJurisdictionsList().equals(topology.listJurisdictionNames())) {
+        if (!hello.getJurisdictionsList().equals(topology.listFounderNames())) {
             return Optional.of("the initiator's topology_file lists the jurisdictions " + hello.getJurisdictionsList()
-                    + " and the acceptor's lists " + topology.listJurisdictionNames());
+                    + " and the acceptor's lists " + topology.listFounderNames());
+        }
+        FeatureSet supported = FeatureSet.decode(hello.getFeatures().getSupported());
+        if (!supported.hasCompatibleJurisdictions(FeatureSet.getSupported(topology))) {
+            return Optional.of("the initiator's topology_file adds the jurisdictions " + supported.jurisdictions()
+                    + " and the acceptor's adds " + topology.addedJurisdictions());
         }
         return topology.jurisdictions().stream()
                 .filter(map -> map.version() == 0

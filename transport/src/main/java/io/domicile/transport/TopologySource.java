@@ -1,5 +1,6 @@
 package io.domicile.transport;
 
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Topology;
 import java.util.List;
 
@@ -16,6 +17,9 @@ public interface TopologySource {
     default boolean hasTrustedReplica() {
         return false;
     }
+
+    /** Receives the features that an authenticated node of the same jurisdiction has stored. */
+    default void offerFeatures(FeatureState features) {}
 
     /** Receives maps from an authenticated node. A source whose topology is fixed ignores them. */
     default void offerMaps(List<Topology.Jurisdiction> maps) {}

@@ -101,7 +101,7 @@ public final class AdminClient implements AutoCloseable {
         }
         AtomicInteger unknownAttemptCount = new AtomicInteger();
         try {
-            return StrictJson.parseUnbounded(
+            return StrictJson.parseAnswer(
                     sendRequest(
                             "/v1/admin",
                             StrictJson.encode(request),
@@ -165,7 +165,7 @@ public final class AdminClient implements AutoCloseable {
             if (response == null) {
                 errors.add(answer.node().name() + " (" + describeError(requireNonNull(answer.error())) + ")");
             } else if (response.status() != HttpURLConnection.HTTP_OK) {
-                ProblemJson problem = StrictJson.parse(response.body(), ProblemJson.class);
+                ProblemJson problem = StrictJson.parseAnswer(response.body(), ProblemJson.class);
                 refusal = new CommandException(problem.code(), problem.detail());
                 boolean isUnknown = problem.code().equals(CommandException.OUTCOME_UNKNOWN);
                 if (!isUnknown) {
@@ -235,6 +235,6 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private static ClusterStatus parseStatus(byte[] body) {
-        return StrictJson.parseUnbounded(body, ClusterStatus.class);
+        return StrictJson.parseAnswer(body, ClusterStatus.class);
     }
 }

@@ -11,6 +11,14 @@ public final class ConfirmationOption {
         return isConfirmed;
     }
 
+    /** Like {@link #requireConfirmation}, for a command that loses no data. A script needs no option. */
+    @SuppressWarnings("SystemConsoleNull") // As below.
+    public void confirmOnTerminal(String effect) {
+        if (System.console() != null) {
+            requireConfirmation(effect);
+        }
+    }
+
     /** Fails with {@code invalid_argument} unless the option is set, or the user accepts {@code effect} on a terminal. */
     @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null unless the streams are a terminal.
     public void requireConfirmation(String effect) {

@@ -47,7 +47,7 @@ record CertificateRenewer(ClusterDirectory directory) {
     List<Renewal> renewCertificates(List<Path> files, Duration validity) throws IOException {
         Map<Path, X509Certificate> certificates = new LinkedHashMap<>();
         for (Path file : files) {
-            certificates.put(file.toAbsolutePath(), renewCertificate(file, validity));
+            certificates.put(file.toAbsolutePath(), renewCertificate(file, validity, List.of()));
         }
         List<Renewal> renewals = new ArrayList<>();
         for (Map.Entry<Path, X509Certificate> entry : certificates.entrySet()) {
@@ -61,7 +61,8 @@ record CertificateRenewer(ClusterDirectory directory) {
         return renewals;
     }
 
-    private X509Certificate renewCertificate(Path file, Duration validity) throws IOException {
+    /** Returns the new certificate, which is also valid for {@code addedHosts}. */
+    X509Certificate renewCertificate(Path file, Duration validity, List<String> addedHosts) throws IOException {
         X509Certificate certificate = PemFiles.readCertificate(file);
         requireArgument(certificate.getBasicConstraints() < 0, file + " is the certificate of an authority");
         Identity identity = Identity.parseCertificate(certificate);
@@ -77,7 +78,11 @@ record CertificateRenewer(ClusterDirectory directory) {
         try {
             return directory
                     .readAuthority(identity.jurisdiction())
-                    .renewCertificate(certificate, directory.readTrustedAuthorities(identity.jurisdiction()), validity);
+                    .renewCertificate(
+                            certificate,
+                            directory.readTrustedAuthorities(identity.jurisdiction()),
+                            validity,
+                            addedHosts);
         } catch (GeneralSecurityException e) {
             throw new CommandException(CommandException.INVALID_ARGUMENT, foreignDetail, e);
         }

@@ -96,6 +96,29 @@ public final class ClusterProvisioner {
         }
     }
 
+    /** Writes what is missing for an added jurisdiction and its nodes, so an interrupted call can be repeated. */
+    void provisionAddedJurisdiction(Topology.Jurisdiction map) throws IOException {
+        if (!Files.exists(directory.getAuthorityKeyFile(map.name()))
+                || !Files.exists(directory.getAuthorityCertificateFile(map.name()))) {
+            writeAuthority(map.name());
+        }
+        for (Topology.Node node : map.listMembers()) {
+            if (!Files.exists(directory.getNodeDirectory(node).resolve(ClusterDirectory.TOPOLOGY_FILE))) {
+                Files.createDirectories(directory.getNodeDirectory(node));
+                new FirstStart(directory.getConfigFile(node)).createMarker();
+            }
+            provisionAddedNode(node);
+        }
+    }
+
+    private void writeAuthority(String jurisdiction) throws IOException {
+        Files.createDirectories(directory.getAuthorityDirectory(jurisdiction));
+        CertificateAuthority.create(directory.topology().clusterId(), jurisdiction)
+                .write(
+                        directory.getAuthorityCertificateFile(jurisdiction),
+                        directory.getAuthorityKeyFile(jurisdiction));
+    }
+
     /** Writes the credentials of the roles that the directory's version did not have. */
     public void provisionMissingRoles() throws IOException {
         for (Topology.Location location : directory.topology().listRegions()) {
@@ -118,10 +141,7 @@ public final class ClusterProvisioner {
         RANDOM.nextBytes(clusterSecret);
         writeSecret(directory.getSecretFile(), HexFormat.of().formatHex(clusterSecret) + "\n");
         for (Topology.Jurisdiction jurisdiction : topology.jurisdictions()) {
-            String name = jurisdiction.name();
-            CertificateAuthority authority = CertificateAuthority.create(topology.clusterId(), name);
-            Files.createDirectory(directory.getAuthorityDirectory(name));
-            authority.write(directory.getAuthorityCertificateFile(name), directory.getAuthorityKeyFile(name));
+            writeAuthority(jurisdiction.name());
         }
         for (Topology.Location location : topology.listRegions()) {
             CertificateAuthority authority =

@@ -51,7 +51,7 @@ public final class FirstStart {
             CommandException.requireArgument(
                     bootstrap || TopologyRules.isLoopbackOnly(topology),
                     "this is the first start of node " + config.node() + " from these files; add --bootstrap if the"
-                            + " whole cluster is new, or --restored if the node replaces a lost disk");
+                            + " whole cluster or jurisdiction is new, or --restored if the node replaces a lost disk");
             Topology.Node node = topology.findNode(config.node())
                     .orElseThrow(() ->
                             CommandException.createInvalidArgument("the topology has no node '" + config.node() + "'"));

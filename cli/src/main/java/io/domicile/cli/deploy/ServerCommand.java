@@ -26,7 +26,7 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--bootstrap",
             description =
-                    "The whole cluster is new: format the data directory. It has no effect after the node's first start. If the other regions have data, the node recovers from them.")
+                    "The whole cluster or jurisdiction is new: format the data directory. It has no effect after the node's first start. If the other regions have data, the node recovers from them.")
     private boolean bootstrap;
 
     @Override

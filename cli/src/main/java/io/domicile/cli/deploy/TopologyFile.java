@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.domicile.cli.console.CommandException;
 import io.domicile.core.catalog.NodeAddress;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.json.InvalidJsonException;
@@ -101,9 +103,7 @@ public record TopologyFile(
      * @throws CommandException with the reason, if such a cluster could not keep the product's promises
      */
     public Topology createTopology() {
-        requireArgument(
-                requireNonNullElse(formatVersion, FORMAT_VERSION) == FORMAT_VERSION,
-                "format_version must be %d, not %d".formatted(FORMAT_VERSION, formatVersion));
+        requireFormatVersion();
         int shards = requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT);
         requireArgument(
                 shards >= 1 && shards <= MAX_SHARD_COUNT,
@@ -122,6 +122,22 @@ public record TopologyFile(
         TopologyRules.validateAddresses(topology);
         TopologyRules.validateDelays(topology);
         return topology;
+    }
+
+    /** Returns the only jurisdiction of a file for {@code jurisdiction add}. Its node ids are not final. */
+    Topology.Jurisdiction createAddedJurisdiction() {
+        requireArgument(
+                jurisdictions.size() == 1
+                        && equals(new TopologyFile(formatVersion, null, null, null, null, jurisdictions, null)),
+                "the file must list only the new jurisdiction; the other settings are those of the cluster");
+        requireFormatVersion();
+        return createJurisdictions().getFirst();
+    }
+
+    private void requireFormatVersion() {
+        requireArgument(
+                requireNonNullElse(formatVersion, FORMAT_VERSION) == FORMAT_VERSION,
+                "format_version must be %d, not %d".formatted(FORMAT_VERSION, formatVersion));
     }
 
     /** The random part makes a node refuse the data of another cluster that was created from the same file. */
@@ -165,7 +181,8 @@ public record TopologyFile(
                 }
                 regions.add(new Topology.Region(region.name(), List.copyOf(nodes)));
             }
-            result.add(new Topology.Jurisdiction(jurisdiction.name(), List.copyOf(regions)));
+            result.add(new Topology.Jurisdiction(jurisdiction.name(), List.copyOf(regions))
+                    .withFeatures(FeatureState.createActive(FeatureSet.HIGHEST)));
         }
         return result;
     }

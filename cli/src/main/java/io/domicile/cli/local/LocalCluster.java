@@ -7,6 +7,7 @@ import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.deploy.ClusterProvisioner;
 import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.deploy.JurisdictionInstaller;
 import io.domicile.cli.deploy.NodeInstaller;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
@@ -197,6 +198,11 @@ public final class LocalCluster {
 
     private LocalBackups getBackups() {
         return new LocalBackups(getDirectory(), settings);
+    }
+
+    /** Returns an installer whose nodes get the memory and the log file of the others. */
+    public JurisdictionInstaller createJurisdictionInstaller() {
+        return new JurisdictionInstaller(root, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE);
     }
 
     /** Stops all nodes and backup agents, paused ones included, and keeps their data. */

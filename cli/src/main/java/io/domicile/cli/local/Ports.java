@@ -87,12 +87,16 @@ final class Ports {
      */
     static boolean isListening(Topology.Node node, boolean hasBorder) {
         return (hasBorder ? listPorts(node) : List.of(node.httpPort(), node.port()))
-                .stream().allMatch(Ports::isListening);
+                .stream().allMatch(port -> isListening(node.host(), port));
     }
 
     static boolean isListening(int port) {
+        return isListening(LocalTopology.HOST, port);
+    }
+
+    private static boolean isListening(String host, int port) {
         try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(LocalTopology.HOST, port), CONNECT_TIMEOUT_MILLIS);
+            socket.connect(new InetSocketAddress(host, port), CONNECT_TIMEOUT_MILLIS);
             return true;
         } catch (IOException notListening) {
             return false;

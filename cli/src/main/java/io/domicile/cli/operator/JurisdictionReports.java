@@ -25,8 +25,12 @@ record JurisdictionReports(
         @Nullable String connectionError) {
     /** Asks the selected jurisdictions concurrently, so that a silent one delays the command by one timeout only. */
     static List<JurisdictionReports> fetchAll(Router router) {
+        return fetchAll(router, router.listSelectedJurisdictions());
+    }
+
+    static List<JurisdictionReports> fetchAll(Router router, List<String> jurisdictions) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<JurisdictionReports>> futures = router.listSelectedJurisdictions().stream()
+            List<CompletableFuture<JurisdictionReports>> futures = jurisdictions.stream()
                     .map(name -> CompletableFuture.supplyAsync(() -> fetch(router, name), executor))
                     .toList();
             return futures.stream().map(CompletableFuture::join).toList();

@@ -1,6 +1,7 @@
 package io.domicile.cli.operator;
 
 import static io.domicile.cli.console.CommandException.requireArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.cli.connection.AdminClient;
 import io.domicile.cli.connection.ConnectionOptions;
@@ -10,7 +11,10 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.Problems;
 import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.cli.deploy.AddressChanger;
+import io.domicile.cli.deploy.DirectoryOption;
 import io.domicile.cli.deploy.TopologyFile;
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.NodeCapacity;
@@ -22,7 +26,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +38,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code node} commands. Each change can be repeated safely. */
 @Command(
         name = "node",
-        description = "List, add, drain and remove nodes, set their capacity, and check whether they can restart.")
+        description =
+                "List, add, drain and remove nodes, set their address or capacity, and check whether they can restart.")
 public final class NodeCommand {
     private final Console console;
 
@@ -90,6 +97,36 @@ public final class NodeCommand {
         Integer borderPort;
     }
 
+    static final class AddressOptions extends DirectoryOption {
+        @Parameters(paramLabel = "NODE", description = "A node that does not answer at its present address.")
+        String name;
+
+        @Option(names = "--host", paramLabel = "HOST", description = "Where other nodes reach it. Default: unchanged.")
+        @Nullable
+        String host;
+
+        @Option(names = "--port", paramLabel = "PORT", description = "For clients and peers. Default: unchanged.")
+        @Nullable
+        Integer port;
+
+        @Option(names = "--http-port", paramLabel = "PORT", description = "Default: unchanged.")
+        @Nullable
+        Integer httpPort;
+
+        @Option(names = "--border-port", paramLabel = "PORT", description = "Default: unchanged.")
+        @Nullable
+        Integer borderPort;
+
+        NodeAddress applyTo(Topology.Node node) {
+            return new NodeAddress(
+                    name,
+                    requireNonNullElse(host, node.host()),
+                    requireNonNullElse(port, node.port()),
+                    requireNonNullElse(borderPort, node.borderPort()),
+                    requireNonNullElse(httpPort, node.httpPort()));
+        }
+    }
+
     static final class DrainOptions {
         @Parameters(paramLabel = "NODE", description = "The node's name.")
         String name;
@@ -142,6 +179,27 @@ public final class NodeCommand {
                         node.name, node.host, node.port, node.httpPort, node.borderPort)
                 .createAddress();
         options.printNodes(console, List.of(options.createInstaller().addNode(node.region, _ -> address)));
+    }
+
+    @Command(name = "set-address", description = "Give a stopped node another host or other ports. It keeps its disk.")
+    void setAddress(@Mixin AddressOptions options) throws IOException {
+        requireArgument(
+                Stream.of(options.host, options.port, options.httpPort, options.borderPort)
+                        .anyMatch(Objects::nonNull),
+                "give at least one of --host, --port, --http-port and --border-port");
+        AddressChanger.Result result =
+                new AddressChanger(ClusterDirectory.open(options.root)).changeAddress(options.name, options::applyTo);
+        console.printResult(
+                result,
+                () ->
+                        "Node %s is now at %s, with ports %d, %d (HTTP) and %d (border).%nCopy these files to it, and start it: %s"
+                                .formatted(
+                                        result.name(),
+                                        result.host(),
+                                        result.port(),
+                                        result.httpPort(),
+                                        result.borderPort(),
+                                        result.files()));
     }
 
     @Command(name = "drain", description = "Move a node's replicas to other nodes of its region, and erase them on it.")

@@ -27,7 +27,10 @@ public final class SharedTopology {
                     "the topology has cluster_id " + update.clusterId() + ", not " + merged.clusterId());
         }
         for (Topology.Jurisdiction map : update.jurisdictions()) {
-            if (merged.findJurisdiction(map.name())
+            if (merged.findJurisdiction(map.name()).isEmpty()) {
+                // Results can name its regions.
+                merged = merged.withAddedJurisdiction(map);
+            } else if (merged.findJurisdiction(map.name())
                     .filter(known -> known.version() < map.version())
                     .isPresent()) {
                 merged = merged.withJurisdiction(map);

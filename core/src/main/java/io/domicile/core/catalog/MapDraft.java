@@ -141,7 +141,8 @@ final class MapDraft {
                 replicas.stream().map(List::copyOf).toList(),
                 List.copyOf(revokedUsers),
                 feedRetentionSeconds,
-                backups);
+                backups,
+                original.features());
     }
 
     private void indexNodes(Region region) {

@@ -1,5 +1,7 @@
 package io.domicile.core.catalog;
 
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
@@ -50,6 +52,41 @@ public final class MapEdits {
         requireOwnName(topology, location.jurisdiction(), address.name());
         nodes.add(address.createNode(allocateNodeId(topology, location.jurisdiction())));
         return setRegion(topology, location, location.getRegion().withNodes(nodes));
+    }
+
+    /** Gives the node that {@code address} names another host or other ports. */
+    public static Jurisdiction setAddress(Topology topology, NodeAddress address) {
+        Node node = requireMember(topology, address.name());
+        requireUnusedPorts(topology, address);
+        return replaceNode(topology, copyWithState(address.createNode(node.id()), node.state()));
+    }
+
+    /**
+     * Returns {@code topology} with a further jurisdiction, which starts with the cluster's active features.
+     *
+     * @param regions their nodes get new ids
+     */
+    public static Topology addJurisdiction(Topology topology, String name, List<Region> regions) {
+        topology.jurisdictions().forEach(FeatureRollout::requireAddableJurisdiction);
+        require(
+                topology.jurisdictions().size() < Limits.MAX_JURISDICTIONS,
+                "a cluster has at most " + Limits.MAX_JURISDICTIONS + " jurisdictions");
+        FeatureSet active = topology.mergeActiveFeatures();
+        FeatureSet listed = new FeatureSet(0, topology.addedJurisdictions());
+        require(active.includes(listed), active.describeLack(listed) + " must be enabled first");
+        int nextNodeId = NODE_ID_RANGE * (topology.jurisdictions().size() + 1);
+        List<Region> numbered = new ArrayList<>();
+        for (Region region : regions) {
+            List<Node> nodes = new ArrayList<>();
+            for (Node node : region.nodes()) {
+                nodes.add(NodeAddress.fromNode(node).createNode(nextNodeId++));
+            }
+            numbered.add(region.withNodes(nodes));
+        }
+        Jurisdiction map = new Jurisdiction(name, numbered).withFeatures(FeatureState.createActive(active));
+        Topology longer = topology.withAddedJurisdiction(map);
+        requireDisjointPrefixes(topology, map);
+        return longer;
     }
 
     /** Accepted even without a legal target. The drain then waits, and {@link Obstacles} says why. */
@@ -267,6 +304,26 @@ public final class MapEdits {
                         + ", and not with the name of a foreign jurisdiction or region");
     }
 
+    /** The other jurisdictions go on adding names with their prefixes, also before they know of {@code added}. */
+    private static void requireDisjointPrefixes(Topology topology, Jurisdiction added) {
+        List<String> addedPrefixes = Stream.concat(streamRegionPrefixes(added), streamNodePrefixes(added))
+                .toList();
+        for (Jurisdiction map : topology.jurisdictions()) {
+            Stream<String> formerPrefixes = map.regions().stream()
+                    .flatMap(region -> region.formerNames().stream())
+                    .map(name -> name + "-");
+            for (String prefix :
+                    Stream.concat(streamPrefixes(topology, map), formerPrefixes).toList()) {
+                for (String addedPrefix : addedPrefixes) {
+                    require(
+                            !addedPrefix.startsWith(prefix) && !prefix.startsWith(addedPrefix),
+                            "the new names that start with '" + addedPrefix + "' overlap those of jurisdiction "
+                                    + map.name() + " that start with '" + prefix + "'");
+                }
+            }
+        }
+    }
+
     /** Includes each node's name without its number, so that {@code iad-db02} can follow {@code iad-db01}. */
     private static Stream<String> streamPrefixes(Topology topology, Jurisdiction map) {
         Set<String> foreignPrefixes = topology.jurisdictions().stream()
@@ -294,6 +351,10 @@ public final class MapEdits {
         require(
                 topology.findNode(address.name()).isEmpty(),
                 "a node named '" + address.name() + "' exists or existed; names are never reused");
+        requireUnusedPorts(topology, address);
+    }
+
+    private static void requireUnusedPorts(Topology topology, NodeAddress address) {
         require(!address.host().isBlank(), "the host of node " + address.name() + " is empty");
         List<Integer> ports = address.listPorts();
         require(
@@ -303,6 +364,7 @@ public final class MapEdits {
         for (Node node : topology.listNodes()) {
             require(
                     node.state() == NodeState.REMOVED
+                            || node.name().equals(address.name())
                             || !node.host().equals(address.host())
                             || Collections.disjoint(NodeAddress.fromNode(node).listPorts(), ports),
                     "node " + node.name() + " already uses one of the ports " + ports + " on host " + address.host());
@@ -315,9 +377,13 @@ public final class MapEdits {
     }
 
     private static Jurisdiction setState(Topology topology, Node node, NodeState state) {
+        return replaceNode(topology, copyWithState(node, state));
+    }
+
+    private static Jurisdiction replaceNode(Topology topology, Node node) {
         Location location = topology.locateNode(node.id());
         List<Node> nodes = location.getRegion().nodes().stream()
-                .map(each -> each.id() == node.id() ? copyWithState(each, state) : each)
+                .map(each -> each.id() == node.id() ? node : each)
                 .toList();
         return setRegion(topology, location, location.getRegion().withNodes(nodes));
     }

@@ -18,8 +18,8 @@ final class WitnessSelection {
      */
     static List<List<Integer>> listWitnessSequences(Topology topology, int nodeId) {
         Topology.Location location = topology.locateNode(nodeId);
-        List<Topology.Jurisdiction> jurisdictions = topology.jurisdictions();
-        int localIndex = jurisdictions.indexOf(location.jurisdiction());
+        int localIndex = topology.jurisdictions().indexOf(location.jurisdiction());
+        List<Topology.Jurisdiction> jurisdictions = listCandidates(topology, localIndex);
         int foreignCount = jurisdictions.size() - 1;
         List<List<Integer>> sequences = new ArrayList<>();
         for (int index = 0; index < WITNESS_COUNT && foreignCount > 0; index++) {
@@ -31,6 +31,15 @@ final class WitnessSelection {
         }
         sequences.removeIf(List::isEmpty);
         return sequences;
+    }
+
+    /**
+     * Returns the jurisdictions that existed when the one at {@code localIndex} was created, so that no addition replaces a
+     * witness and discards its evidence. An only founder had none, and gets them in the first added jurisdiction.
+     */
+    private static List<Topology.Jurisdiction> listCandidates(Topology topology, int localIndex) {
+        int count = Math.max(topology.listFounderNames().size(), Math.max(localIndex + 1, 2));
+        return topology.jurisdictions().stream().limit(count).toList();
     }
 
     /** Node ids rise with each addition, and rendezvous hashing makes a node the witness if it outranks all older ones. */

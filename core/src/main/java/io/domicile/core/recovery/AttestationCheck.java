@@ -62,10 +62,15 @@ public final class AttestationCheck {
         }
         int knownIncarnation = RecoveryProcedure.findHighestIncarnation(statuses);
         attestation.highestRecovery().ifPresent(bound -> requirePlausibleBound(bound, knownIncarnation));
-        List<String> problems = listProblems(attestation, knownIncarnation, hasIntactReplicas(topology, reports));
+        // A jurisdiction that was added later has no notice of the erasures before that.
+        String jurisdiction =
+                topology.locateNode(reports.getFirst().nodeId()).jurisdiction().name();
+        boolean isOnlyFounder = topology.listFounderNames().equals(List.of(jurisdiction));
+        List<String> problems =
+                listProblems(attestation, knownIncarnation, hasIntactReplicas(topology, reports), isOnlyFounder);
         hasPassed = problems.isEmpty();
         if (!hasPassed && (otherJurisdictions.isEmpty() || surveyCount++ >= MAX_SURVEY_COUNT)) {
-            String cause = otherJurisdictions.isEmpty()
+            String cause = unprovenJurisdictions.isEmpty()
                     ? "no region is intact"
                     : "these other jurisdictions do not serve: " + String.join(", ", unprovenJurisdictions);
             throw new RefusedException("nothing was changed, because " + cause + ". " + String.join(" ", problems));
@@ -73,14 +78,15 @@ public final class AttestationCheck {
         return hasPassed;
     }
 
-    private List<String> listProblems(Attestation attestation, int knownIncarnation, boolean hasIntactReplicas) {
+    private List<String> listProblems(
+            Attestation attestation, int knownIncarnation, boolean hasIntactReplicas, boolean isOnlyFounder) {
         // A recovery needs every node of its own jurisdiction, and an answer from every other jurisdiction.
         boolean isIncarnationProven = otherJurisdictions.isEmpty()
                 ? hasIntactReplicas
                 : unprovenJurisdictions.size() < otherJurisdictions.size();
         // An erasure is done once every replica has applied it, and any one other jurisdiction has stored its notice.
-        boolean areErasuresProven =
-                hasIntactReplicas || (!otherJurisdictions.isEmpty() && unprovenJurisdictions.isEmpty());
+        boolean areErasuresProven = hasIntactReplicas
+                || (!otherJurisdictions.isEmpty() && !isOnlyFounder && unprovenJurisdictions.isEmpty());
         List<String> problems = new ArrayList<>();
         if (!isIncarnationProven && attestation.highestRecovery().isEmpty()) {
             problems.add(("The disks know of recovery numbers up to %d, but may predate later ones: add"

@@ -30,6 +30,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,11 @@ final class PlacementCommands {
                 && localShard.getTopology().findJurisdiction(destination).isEmpty()) {
             return Failures.createInvalid("the destination jurisdiction does not exist");
         }
+        for (String name : List.of(destination, localShard.getJurisdiction().name())) {
+            if (!destination.isEmpty() && isAwaitingEnable(name)) {
+                return Failures.createInvalid("moves to and from " + name + " need 'jurisdiction enable " + name + "'");
+            }
+        }
         Placement placement = customer.getPlacement();
         if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
             return refuseEpoch(placement, command.getExpectedEpoch());
@@ -330,5 +336,16 @@ final class PlacementCommands {
     private static Response.Builder refuseDuringMove() {
         return Failures.create(
                 FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS, "another move of the customer is in progress");
+    }
+
+    /** Some node may still lack such a jurisdiction, and would recover without asking it. */
+    private boolean isAwaitingEnable(String jurisdiction) {
+        return localShard.getTopology().addedJurisdictions().contains(jurisdiction)
+                && !localShard
+                        .getJurisdiction()
+                        .features()
+                        .active()
+                        .jurisdictions()
+                        .contains(jurisdiction);
     }
 }

@@ -1,7 +1,9 @@
 package io.domicile.core.runtime;
 
 import io.domicile.core.host.ShardIdentity;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.NodeFeatures;
 import java.util.List;
 
 /** Which shard this is, and where it is in the newest topology that it knows. */
@@ -45,6 +47,10 @@ public final class LocalShard {
 
     public Topology.Jurisdiction getJurisdiction() {
         return location.jurisdiction();
+    }
+
+    public NodeFeatures encodeFeatures() {
+        return getJurisdiction().features().encode(FeatureSet.getSupported(topology));
     }
 
     public int getRegion() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.NodeCapacity;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
     @Type(AdminRequest.ConfigureFeed.class),
     @Type(AdminRequest.AddBackup.class),
     @Type(AdminRequest.RemoveBackup.class),
+    @Type(AdminRequest.RaiseFeatures.class),
+    @Type(AdminRequest.SetAddress.class),
     @Type(AdminRequest.InspectNode.class),
     @Type(AdminRequest.SetCapacity.class),
     @Type(AdminRequest.ReadCapacities.class),
@@ -64,6 +67,11 @@ public sealed interface AdminRequest {
 
     /** Returns a {@link Topology}. The caller attests that the agent's repository is destroyed. */
     record RemoveBackup(String name) implements AdminRequest {}
+    /** Returns a {@link Topology}. It makes {@code features} required in this jurisdiction's map, or active. */
+    record RaiseFeatures(FeatureSet features, boolean activates) implements AdminRequest {}
+
+    /** Returns a {@link Topology}. The node must not answer at its present address. */
+    record SetAddress(NodeAddress address) implements AdminRequest {}
 
     /** Returns a {@link Topology} with the catalog's map. */
     record ReadMap() implements AdminRequest {}

@@ -8,8 +8,10 @@ import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.core.catalog.Obstacles;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.server.audit.AuditLog;
@@ -140,6 +142,9 @@ public final class AdminService {
             case AdminRequest.AddBackup add ->
                 updateMapEverywhere(session, topology -> BackupEdits.addBackup(topology, add.backup()));
             case AdminRequest.RemoveBackup remove -> removeBackup(session, remove.name());
+            case AdminRequest.RaiseFeatures raise ->
+                new FeatureRaiser(surveyor, jurisdiction).raiseFeatures(session, raise);
+            case AdminRequest.SetAddress change -> setAddress(session, change.address());
             case AdminRequest.SetCapacity change -> setCapacity(session, change);
             case AdminRequest.ReadCapacities _ ->
                 new AdminRequest.Capacities(session.retryRequest(session.getCatalog()::readCapacities));
@@ -193,6 +198,21 @@ public final class AdminService {
         });
     }
 
+    /** A mistyped address must not take down a node that serves. */
+    private Topology setAddress(CatalogSession session, NodeAddress address) {
+        boolean isAnswering = surveyor.surveyShards().join().reports().stream()
+                .anyMatch(report -> report.nodeName().equals(address.name())
+                        && report.status().isPresent());
+        return session.updateMap(topology -> {
+            Topology.Jurisdiction edited = MapEdits.setAddress(topology, address);
+            TopologyRules.requireArgument(
+                    !isAnswering || topology.jurisdictions().contains(edited),
+                    "node " + address.name() + " answers at its present address; stop it first");
+            TopologyRules.validateAddresses(topology.withJurisdiction(edited));
+            return edited;
+        });
+    }
+
     private NodeCapacity setCapacity(CatalogSession session, AdminRequest.SetCapacity change) {
         Topology topology = session.readTopology();
         Topology.Node node = MapEdits.requireNode(topology, change.node());
@@ -229,6 +249,12 @@ public final class AdminService {
                 Order.describeNodeChange(drain.cancel() ? "cancel_drain" : "drain_node", drain.node());
             case AdminRequest.RemoveNode remove -> Order.describeNodeChange("remove_node", remove.node());
             case AdminRequest.SetCapacity change -> Order.describeNodeChange("set_capacity", change.node());
+            case AdminRequest.SetAddress change ->
+                Order.describeNodeChange("set_address", change.address().name());
+            case AdminRequest.RaiseFeatures raise ->
+                Order.describeNodeChange(
+                        raise.activates() ? "activate_features" : "require_features",
+                        FeatureSet.NONE.describeLack(raise.features()));
             case AdminRequest.RevokeUser revoke -> Order.describeRevocation(List.of(revoke.user()));
             case AdminRequest.ConfigureFeed feed ->
                 Order.describeNodeChange(

@@ -34,7 +34,7 @@ final class OperatorHistory {
 
     History readHistory(CatalogSession session) {
         return new History(session.retryRequest(session.getCatalog()::readHistory).stream()
-                .map(value -> StrictJson.parseUnbounded(value.toByteArray(), History.Entry.class))
+                .map(value -> StrictJson.parseAnswer(value.toByteArray(), History.Entry.class))
                 .sorted(Comparator.comparing(entry -> Instant.parse(entry.time())))
                 .toList());
     }

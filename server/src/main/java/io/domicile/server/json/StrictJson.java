@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -27,6 +28,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
@@ -59,6 +61,10 @@ public final class StrictJson {
     private static final ObjectMapper FILE_MAPPER =
             createMapper(Long.MAX_VALUE, StreamReadConstraints.DEFAULT_MAX_DEPTH);
 
+    private static final ObjectMapper ANSWER_MAPPER = createMapper(
+                    Long.MAX_VALUE, StreamReadConstraints.DEFAULT_MAX_DEPTH)
+            .addHandler(new LaterFieldSkipper());
+
     private StrictJson() {}
 
     /**
@@ -83,6 +89,14 @@ public final class StrictJson {
     /** Like {@link #parse}, without a limit on the size, for the documents of operators and nodes. */
     public static <T> T parseUnbounded(byte[] json, Class<T> type) {
         return parse(FILE_MAPPER, json, type);
+    }
+
+    /**
+     * Like {@link #parseUnbounded}, for a node's answer, to which a later release may add fields. Those of a {@link Topology}
+     * are still errors, because the caller may store or install the map.
+     */
+    public static <T> T parseAnswer(byte[] json, Class<T> type) {
+        return parse(ANSWER_MAPPER, json, type);
     }
 
     private static <T> T parse(ObjectMapper mapper, byte[] json, Class<T> type) {
@@ -197,6 +211,23 @@ public final class StrictJson {
         @Override
         public Path deserialize(JsonParser parser, DeserializationContext context) throws IOException {
             return Path.of(context.readValue(parser, String.class));
+        }
+    }
+
+    private static final class LaterFieldSkipper extends DeserializationProblemHandler {
+        @Override
+        public boolean handleUnknownProperty(
+                DeserializationContext context,
+                JsonParser parser,
+                JsonDeserializer<?> deserializer,
+                Object bean,
+                String name)
+                throws IOException {
+            if (deserializer.handledType().getPackage().equals(Topology.class.getPackage())) {
+                return false;
+            }
+            parser.skipChildren();
+            return true;
         }
     }
 }

@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 
 /** The Prometheus metrics of one node. Labels never hold contents. Thread-safe. */
 public final class NodeMetrics {
+    public static final String RELEASE =
+            Objects.toString(NodeMetrics.class.getPackage().getImplementationVersion(), "unknown");
+
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
     /** Room for a few segment files. */
@@ -93,7 +96,7 @@ public final class NodeMetrics {
         createGauge("domicile_version", "Always 1, with the release as a label")
                 .labelNames("version")
                 .register(registry)
-                .labelValues(Objects.toString(NodeMetrics.class.getPackage().getImplementationVersion(), "unknown"))
+                .labelValues(RELEASE)
                 .set(1);
         GaugeWithCallback.builder()
                 .name("domicile_memory_bytes")

@@ -250,6 +250,7 @@ final class ClientSessions {
                 metrics.addCosts(shardIndex, status)
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())
+                        .setRelease(NodeMetrics.RELEASE)
                         .setRefusesClients(!auditor.hasRevocations().getAsBoolean())
                         .setDiskFull(status.getDiskFull() || metrics.isDiskFull());
             }

@@ -196,6 +196,9 @@ public final class MapGossip {
                 .exchangeMaps(loop, topology, node)
                 .whenComplete((reply, error) -> {
                     if (error == null) {
+                        if (!isForeign) {
+                            source.offerFeatures(reply.features());
+                        }
                         source.offerMaps(reply.maps());
                         secretVerifier.recordAgreement(topology.locateNode(nodeId), reply.hasVerifiedSecret());
                         if (!isForeign) {

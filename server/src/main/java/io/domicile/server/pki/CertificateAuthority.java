@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -128,6 +129,13 @@ public final class CertificateAuthority {
     public X509Certificate renewCertificate(
             X509Certificate certificate, List<X509Certificate> issuers, Duration validity)
             throws GeneralSecurityException, IOException {
+        return renewCertificate(certificate, issuers, validity, List.of());
+    }
+
+    /** The result is also valid for {@code addedHosts}. */
+    public X509Certificate renewCertificate(
+            X509Certificate certificate, List<X509Certificate> issuers, Duration validity, List<String> addedHosts)
+            throws GeneralSecurityException, IOException {
         if (issuers.stream().noneMatch(issuer -> TlsContexts.isSignedBy(certificate, issuer))) {
             throw new GeneralSecurityException("the certificate has another issuer");
         }
@@ -135,6 +143,16 @@ public final class CertificateAuthority {
         X509v3CertificateBuilder builder = createBuilder(
                         getSubject(getCertificate()), original.getSubject(), certificate.getPublicKey(), validity)
                 .addExtension(Extension.authorityKeyIdentifier, false, createKeyIdentifier());
+        if (!addedHosts.isEmpty()) {
+            GeneralNames present =
+                    GeneralNames.fromExtensions(original.getExtensions(), Extension.subjectAlternativeName);
+            GeneralName[] names = Stream.concat(
+                            Stream.ofNullable(present).flatMap(each -> Stream.of(each.getNames())),
+                            addedHosts.stream().map(CertificateAuthority::encodeHost))
+                    .distinct()
+                    .toArray(GeneralName[]::new);
+            builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        }
         for (ASN1ObjectIdentifier identifier : original.getExtensions().getExtensionOIDs()) {
             if (!builder.hasExtension(identifier)) {
                 builder.addExtension(original.getExtension(identifier));
@@ -180,16 +198,18 @@ public final class CertificateAuthority {
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.authorityKeyIdentifier, false, createKeyIdentifier());
             if (!hosts.isEmpty()) {
-                GeneralName[] names = hosts.stream()
-                        .map(host -> new GeneralName(
-                                IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-                        .toArray(GeneralName[]::new);
+                GeneralName[] names =
+                        hosts.stream().map(CertificateAuthority::encodeHost).toArray(GeneralName[]::new);
                 builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             }
             return new Credential(signCertificate(builder, credential.key()), keys.getPrivate());
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
             throw new IllegalStateException("cannot issue a certificate for " + name, e);
         }
+    }
+
+    private static GeneralName encodeHost(String host) {
+        return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
     /** The issuer of an intermediate authority may have derived its identifier in any way. */

@@ -98,6 +98,11 @@ final class ClusterExtension
     @Override
     public void beforeEach(ExtensionContext context) throws IOException {
         startAllNodes();
+        refreshStatus();
+    }
+
+    /** Makes {@link #getNodeField} return the present values. */
+    void refreshStatus() throws IOException {
         status = readStatus();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -25,6 +26,23 @@ class ProjectVersionIT {
         assertThat(hasReleasedVersion && !formats.equals(releasedFormats))
                 .as("a format version differs from that of %s, but the project version is still %s", release, version)
                 .isFalse();
+    }
+
+    @Test
+    void keepsTheFormatsThatTwoReleasesShareDuringAnUpgrade() {
+        String formats = runGit(
+                "grep",
+                "-hoE",
+                " (NODE_)?FORMAT_VERSION = [0-9]+",
+                "--",
+                "storage/src/main/*/DiskLabel.java",
+                "storage/src/main/*/Manifest.java",
+                "storage/src/main/*/ManifestFiles.java",
+                "transport/src/main/*/Connection.java");
+
+        assertThat(formats.lines().map(line -> line.replaceAll("\\D", "")))
+                .as("the versions of label, store, log, clients and nodes; see 'Feature levels' in CONTRIBUTING.md")
+                .containsExactly("2", "5", "6", "3", "5");
     }
 
     private static String runGit(String... arguments) {

@@ -88,7 +88,8 @@ final class FeedConsumer implements FeedCollector.Sender {
                         map.replicas(),
                         map.revokedUsers(),
                         retentionSeconds,
-                        map.backups()))
+                        map.backups(),
+                        map.features()))
                 .toList();
         return new Topology(topology.clusterId(), topology.partitionCount(), topology.shardCount(), maps, List.of());
     }

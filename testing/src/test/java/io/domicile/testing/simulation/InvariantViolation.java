@@ -18,6 +18,7 @@ final class InvariantViolation extends AssertionError {
         ERASURE,
         RECEIPT,
         MEMBERSHIP,
+        UPGRADE,
         PROTOCOL,
         WAKE_UP,
         RECOVERY,

@@ -76,7 +76,7 @@ final class MapTracker {
     void observeMap(Topology.Jurisdiction map) {
         Topology.Jurisdiction other = mapsByVersion.putIfAbsent(new Version(map.name(), map.version()), map);
         require(
-                other == null || other.equals(map),
+                other == null || other.withFeatures(map.features()).equals(map.withFeatures(other.features())),
                 Invariant.MEMBERSHIP,
                 () -> "one version has two maps: " + describeMap(map) + " and " + describeMap(other));
         if (other == null && map.version() > 0) {

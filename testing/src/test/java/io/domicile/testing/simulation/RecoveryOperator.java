@@ -237,7 +237,8 @@ final class RecoveryOperator {
                 map.replicas(),
                 map.revokedUsers(),
                 map.feedRetentionSeconds(),
-                map.backups()));
+                map.backups(),
+                map.features()));
         for (SimulatedNode node : nodes) {
             if (!updatedProcesses.add(new NodeProcess(node.nodeId, node.getStartCount()))) {
                 continue;

@@ -77,6 +77,13 @@ final class SimulatedAgent implements CatalogHost {
         scheduleTask(random.nextInt(MAX_INSTALL_MILLIS), () -> {
             cluster.maps.observeMap(map);
             Device device = node.getDevice();
+            if (node.ignoresMaps) {
+                installed.completeExceptionally(new IllegalStateException("the node ignores maps"));
+                return;
+            } else if (!node.supportsFeatures(device.topology.withJurisdiction(map))) {
+                node.crash(false);
+                return;
+            }
             device.topology = device.topology.withJurisdiction(map);
             scheduleTask(random.nextInt(MAX_INSTALL_MILLIS), () -> {
                 topology = topology.withJurisdiction(map);
@@ -123,7 +130,11 @@ final class SimulatedAgent implements CatalogHost {
 
     private void installNewerMaps(List<Topology.Jurisdiction> maps) {
         for (Topology.Jurisdiction map : maps) {
-            if (topology.findJurisdiction(map.name()).orElseThrow().version() < map.version()) {
+            boolean isOwnMap = map.name().equals(Scenario.JURISDICTIONS.get(node.machine.jurisdiction));
+            if (topology.findJurisdiction(map.name())
+                    .filter(known -> known.version() < map.version()
+                            || (isOwnMap && !known.features().includes(map.features())))
+                    .isPresent()) {
                 installMap(map);
             }
         }

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.Disk;
@@ -48,6 +49,12 @@ final class SimulatedNode implements DiskListener {
 
     /** The agent does not reach the catalog. */
     boolean skipsCatalogRounds;
+
+    /** The agent neither stores nor applies a map, as if it had not received it yet. */
+    boolean ignoresMaps;
+
+    /** The feature level of the installed release. It may change only while the node is down. */
+    int supportedLevel = FeatureSet.HIGHEST.level();
 
     /** The work agent starts no work. */
     boolean skipsWorkRounds;
@@ -162,10 +169,16 @@ final class SimulatedNode implements DiskListener {
 
     void start() {
         machine.runTask(() -> {
-            if (holdCount == 0 && !isRunning()) {
+            if (holdCount == 0 && !isRunning() && supportsFeatures(device.topology)) {
                 startProcess();
             }
         });
+    }
+
+    /** The server refuses to start with, or to adopt, a topology for which this is false. */
+    boolean supportsFeatures(Topology topology) {
+        return new FeatureSet(supportedLevel, topology.addedJurisdictions())
+                .includes(topology.locateNode(nodeId).jurisdiction().features().required());
     }
 
     /** Ends the process, and keeps it down until a matching {@link #release}. */

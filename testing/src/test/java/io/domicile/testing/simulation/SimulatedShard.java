@@ -29,9 +29,7 @@ import io.domicile.storage.wal.SharedLog;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -65,7 +63,7 @@ final class SimulatedShard implements Network {
     private final MergeChecker.ShardLog mergeChecker;
     final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
-    private final Set<Integer> knownNodeIds = new HashSet<>();
+    private final SimulatedHandshakes handshakes;
     private boolean stopped;
     private boolean flushScheduled;
     private boolean isNextCycleScheduled;
@@ -82,7 +80,7 @@ final class SimulatedShard implements Network {
         machine = node.machine;
         index = identity.shardIndex();
         sendQueues = new SendQueues(cluster, machine);
-        addKnownNodes(identity.topology());
+        handshakes = new SimulatedHandshakes(environment, node, identity.topology());
         Monitor monitor = cluster.monitor;
         mergeChecker = monitor.merges.new ShardLog(machine);
         commitTimeObserver = monitor.commitTimes.createLogObserver(machine);
@@ -176,7 +174,7 @@ final class SimulatedShard implements Network {
 
     void updateTopology(Topology topology) {
         execute(() -> {
-            addKnownNodes(topology);
+            handshakes.updateTopology(topology);
             shard.updateTopology(topology);
         });
     }
@@ -305,8 +303,7 @@ final class SimulatedShard implements Network {
                 return;
             }
             SimulatedShard receiver = target.findShard(index);
-            // The host refuses the connection of a node that is not in its topology.
-            if (receiver == null || !receiver.knownNodeIds.contains(node.nodeId)) {
+            if (receiver == null || !receiver.handshakes.acceptLink(handshakes)) {
                 return;
             }
             if (crossesBorder) {
@@ -343,10 +340,6 @@ final class SimulatedShard implements Network {
             firstEntryPosition = Math.min(firstEntryPosition, position);
             LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
         }
-    }
-
-    private void addKnownNodes(Topology topology) {
-        topology.listNodes().forEach(each -> knownNodeIds.add(each.id()));
     }
 
     private void fireTimer() {
