@@ -70,6 +70,7 @@ public final class SegmentFiles implements AutoCloseable {
     private final BitSet dirtySlots = new BitSet();
 
     private long dirtyBytes;
+    private int writebackBytes = DiskFile.WRITEBACK_BYTES;
 
     public SegmentFiles(Disk disk) {
         this.disk = disk;
@@ -315,9 +316,14 @@ public final class SegmentFiles implements AutoCloseable {
         writtenBytes += byteCount;
         dirtyBytes += byteCount;
         dirtySlots.set(slot);
-        if (dirtyBytes >= DiskFile.WRITEBACK_BYTES) {
+        if (dirtyBytes >= writebackBytes) {
             startWriteback();
         }
+    }
+
+    /** Sets the size of the writes that are handed to the device together. No step may be in progress. */
+    public void setWritebackBytes(int byteCount) {
+        writebackBytes = byteCount;
     }
 
     /** Returns the size of all writes so far. No step may be in progress. */

@@ -91,7 +91,9 @@ public final class CheckpointJob implements Job {
             return planCommit(request);
         }
         CustomerCursor customers = request.eraser == null ? limitToFreeSpace(request.customers) : request.customers;
-        List<Changes> batch = flusher.freezeChanges(customers, stepBytes);
+        int batchBytes = storage.settings().stepBytes();
+        List<Changes> batch =
+                flusher.freezeBatches(customers, Math.min(stepBytes, batchBytes), Math.ceilDiv(stepBytes, batchBytes));
         if (!batch.isEmpty()) {
             flushedCount += batch.size();
             batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());

@@ -61,6 +61,14 @@ public final class Flusher {
     }
 
     /** Takes the changes for one step, of the next {@code customers}. Later changes form a new layer. The result may be empty although customers remain. */
+    List<Changes> freezeBatches(CustomerCursor customers, int batchBytes, int batchCount) {
+        List<Changes> changes = freezeChanges(customers, batchBytes);
+        for (int count = 1; count < batchCount; count++) {
+            changes.addAll(freezeChanges(customers, batchBytes));
+        }
+        return changes;
+    }
+
     List<Changes> freezeChanges(CustomerCursor customers, int stepBytes) {
         SegmentStoreSettings settings = storage.settings();
         List<Changes> batch = new ArrayList<>();

@@ -7,7 +7,6 @@ import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +89,7 @@ public final class ImportWriter implements Job {
         if (!cursor.hasNext()) {
             return null;
         }
-        List<Changes> changes = new ArrayList<>();
-        for (int count = 0; count < BATCHES_PER_STEP; count++) {
-            changes.addAll(flusher.freezeChanges(cursor, stepBytes));
-        }
+        List<Changes> changes = flusher.freezeBatches(cursor, stepBytes, BATCHES_PER_STEP);
         return () -> flusher.writeChanges(changes);
     }
 

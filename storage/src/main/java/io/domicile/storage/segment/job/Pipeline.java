@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.job;
 
+import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
@@ -23,6 +24,12 @@ public final class Pipeline implements AutoCloseable {
 
     /** Up to this rate, the pause after a step is longer than the time for which a polling thread delays the next. */
     private static final int MAX_POLLED_BYTES_PER_SECOND = 128 << 20;
+
+    /** At its limit, a checkpoint's step is this many full ones, since the two threads wait for each other after every step. */
+    private static final int URGENT_STEP_FACTOR = 4;
+
+    /** One transfer at a time would limit a checkpoint or an import at its limit to 256 KiB per latency of the device. */
+    private static final int URGENT_WRITEBACK_BYTES = 8 * DiskFile.WRITEBACK_BYTES;
 
     private record Outcome(Runnable publication, boolean written) {}
 
@@ -72,7 +79,7 @@ public final class Pipeline implements AutoCloseable {
                 scheduler.runWhenDue(job.getKind(), this::startNextStep);
                 continue;
             }
-            Job.Step step = job.planStep(scheduler.isPaced(job.getKind()) ? pacedStepBytes : stepBytes);
+            Job.Step step = job.planStep(selectStepBytes(job.getKind()));
             if (step != null) {
                 lastJobIndex = jobIndex;
                 submitStep(step);
@@ -107,9 +114,23 @@ public final class Pipeline implements AutoCloseable {
         queue.close();
     }
 
+    private int selectStepBytes(BackgroundWork kind) {
+        if (scheduler.isPaced(kind)) {
+            return pacedStepBytes;
+        }
+        return kind == BackgroundWork.CHECKPOINT && isUrgent(kind)
+                ? Math.clamp((long) URGENT_STEP_FACTOR * stepBytes, 0, Integer.MAX_VALUE)
+                : stepBytes;
+    }
+
+    private boolean isUrgent(BackgroundWork kind) {
+        return (kind == BackgroundWork.CHECKPOINT || kind == BackgroundWork.IMPORT) && scheduler.getDebt(kind) == 1;
+    }
+
     private void submitStep(Job.Step step) {
         busy = true;
         BackgroundWork kind = jobs.get(lastJobIndex).getKind();
+        files.setWritebackBytes(isUrgent(kind) ? URGENT_WRITEBACK_BYTES : DiskFile.WRITEBACK_BYTES);
         long startByteCount = files.getWrittenBytes();
         queue.submit(() -> executeStep(step), outcome -> {
             scheduler.recordStep(
