@@ -34,6 +34,7 @@ final class CommitPacer implements CommitCycle {
     /** A commit wakes its thread three times, and each time it needs a core at once, for less than this long. */
     private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
 
+    private final Runnable threadPinner;
     private final LongConsumer commitNanosRecorder;
     private final WriteStageTimer stageTimer;
     private final LongSupplier nanoClock;
@@ -64,12 +65,17 @@ final class CommitPacer implements CommitCycle {
     private volatile @Nullable Thread parkedThread;
 
     /** {@code commitNanosRecorder} receives the duration of each commit, on the commit thread. */
-    CommitPacer(LongConsumer commitNanosRecorder, WriteStageTimer stageTimer) {
-        this(commitNanosRecorder, stageTimer, System::nanoTime, LockSupport::parkNanos);
+    CommitPacer(Runnable threadPinner, LongConsumer commitNanosRecorder, WriteStageTimer stageTimer) {
+        this(threadPinner, commitNanosRecorder, stageTimer, System::nanoTime, LockSupport::parkNanos);
     }
 
     CommitPacer(
-            LongConsumer commitNanosRecorder, WriteStageTimer stageTimer, LongSupplier nanoClock, LongConsumer parker) {
+            Runnable threadPinner,
+            LongConsumer commitNanosRecorder,
+            WriteStageTimer stageTimer,
+            LongSupplier nanoClock,
+            LongConsumer parker) {
+        this.threadPinner = threadPinner;
         this.stageTimer = stageTimer;
         this.commitNanosRecorder = commitNanosRecorder;
         this.nanoClock = nanoClock;
@@ -80,6 +86,7 @@ final class CommitPacer implements CommitCycle {
     @Override
     public void prepareThread() {
         TimeSlices.requestTimeSlice(TIME_SLICE);
+        threadPinner.run();
     }
 
     @Override

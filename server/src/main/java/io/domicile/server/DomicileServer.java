@@ -256,6 +256,7 @@ public final class DomicileServer implements AutoCloseable {
     }
 
     private void startShards() throws IOException {
+        setup.cpuPinner.start(setup.topology.shardCount());
         LOG.info("Opening {} shards of {}", setup.topology.shardCount(), setup.config.dataDirectory());
         if (directory.isUntrusted()) {
             LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
@@ -270,7 +271,7 @@ public final class DomicileServer implements AutoCloseable {
         logs.startRecovery(
                 directory,
                 LogSettings.DEFAULT.fitToCheckpoints(setup.createShardSettings().checkpointBytes()),
-                setup.diskDecorator,
+                setup,
                 metrics);
         List<CompletableFuture<ShardRunner>> opening = new ArrayList<>();
         CustomerIdSample idSample = settingsFile.wasPresent() ? null : new CustomerIdSample(setup);
@@ -524,6 +525,7 @@ public final class DomicileServer implements AutoCloseable {
         // A shard that is stuck on its disk may still write, so it keeps the directory's lock until the process exits.
         if (stopLoops(shardLoops, 0)) {
             logs.close();
+            setup.cpuPinner.close();
             auditLog.close();
             directory.close();
         }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param auditDirectory null for {@code audit} in the data directory
  * @param healthPort serves the health endpoints without TLS; null for no such port
  * @param walDirectory holds the write-ahead logs; null for the data directory
+ * @param cpus null to leave all threads to the scheduler of the kernel
  */
 public record NodeConfig(
         int formatVersion,
@@ -49,7 +51,8 @@ public record NodeConfig(
         @Nullable Integer deadNodeDelaySeconds,
         @Nullable Path auditDirectory,
         @Nullable Integer healthPort,
-        @Nullable Path walDirectory) {
+        @Nullable Path walDirectory,
+        @Nullable Cpus cpus) {
     private static final int MIN_SECRET_BYTES = 16;
     public static final int FORMAT_VERSION = 1;
     public static final List<String> LOG_LEVELS = List.of("error", "warn", "info", "debug", "trace");
@@ -72,6 +75,30 @@ public record NodeConfig(
             if (port != null && (port < 1 || port > 65_535)) {
                 throw new IllegalArgumentException(name + " must be from 1 to 65535, not " + port);
             }
+        }
+    }
+
+    /**
+     * CPUs that are reserved for the threads on which requests wait.
+     *
+     * @param shards the CPU of each shard's loop
+     * @param commits the CPUs that the commit threads of the logs share
+     */
+    public record Cpus(List<Integer> shards, List<Integer> commits) {
+        public Cpus {
+            List<Integer> numbers =
+                    Stream.concat(shards.stream(), commits.stream()).toList();
+            if (commits.isEmpty()
+                    || Set.copyOf(numbers).size() < numbers.size()
+                    || numbers.stream().anyMatch(cpu -> cpu < 0 || cpu >= CpuPinner.MAX_CPU_COUNT)) {
+                throw new IllegalArgumentException(
+                        "cpus needs different numbers from 0 to %d, and at least one in commits, not shards %s and commits %s"
+                                .formatted(CpuPinner.MAX_CPU_COUNT - 1, shards, commits));
+            }
+        }
+
+        List<Integer> listCpus() {
+            return Stream.concat(shards.stream(), commits.stream()).toList();
         }
     }
 
@@ -143,7 +170,8 @@ public record NodeConfig(
                 deadNodeDelaySeconds,
                 auditDirectory == null ? null : file.resolveSibling(auditDirectory),
                 healthPort,
-                walDirectory == null ? null : file.resolveSibling(walDirectory));
+                walDirectory == null ? null : file.resolveSibling(walDirectory),
+                cpus);
     }
 
     /** Reads the key of the customers' digests. */

@@ -4,7 +4,6 @@ import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.directory.LogDirectory;
-import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.schedule.Scheduler;
 import io.domicile.storage.wal.LogSettings;
@@ -16,7 +15,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,18 +25,18 @@ final class NodeLogs implements AutoCloseable {
     private final NavigableMap<Integer, CompletableFuture<SharedLog>> logsByFirstShardIndex = new TreeMap<>();
 
     /** Is called once, before the shards start. */
-    void startRecovery(
-            DataDirectory directory, LogSettings settings, UnaryOperator<Disk> diskDecorator, NodeMetrics metrics) {
+    void startRecovery(DataDirectory directory, LogSettings settings, NodeSetup setup, NodeMetrics metrics) {
         for (LogDirectory log : directory.listLogDirectories()) {
             logsByFirstShardIndex.put(
                     log.firstShardIndex(),
                     CompletableFuture.supplyAsync(
                             () -> SharedLog.open(
-                                    diskDecorator.apply(
+                                    setup.diskDecorator.apply(
                                             new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess)),
                                     settings,
                                     log.shardCount(),
                                     new CommitPacer(
+                                            setup.cpuPinner::pinCommitThread,
                                             nanos -> metrics.recordCommit(log.firstShardIndex(), nanos),
                                             metrics.getShardMeter(log.firstShardIndex())
                                                     .getWriteStageTimer())),

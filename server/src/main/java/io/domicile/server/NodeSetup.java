@@ -24,6 +24,7 @@ import java.util.function.UnaryOperator;
 final class NodeSetup {
 
     final NodeConfig config;
+    final CpuPinner cpuPinner;
 
     /** The topology file, whose maps may be outdated. */
     final Topology topology;
@@ -51,6 +52,7 @@ final class NodeSetup {
     NodeSetup(NodeConfig config, UnaryOperator<Disk> diskDecorator) throws IOException {
         this.diskDecorator = diskDecorator;
         this.config = config;
+        cpuPinner = new CpuPinner(config.cpus());
         topology = readTopology(config.topologyFile());
         node = findNode("node", config.node());
         TopologyHolder.requireNotRemoved(topology, node.id());

@@ -75,6 +75,7 @@ final class ShardRunner implements ShardInput {
     private final CustomerIdVerifier idVerifier;
 
     private final SpinPolicy spinPolicy;
+    private final CpuPinner cpuPinner;
     private final Runnable flushTask = this::flushBatch;
     private final Runnable nextCycleTask = this::requestFlush;
     private long cycleStartNanos;
@@ -103,8 +104,11 @@ final class ShardRunner implements ShardInput {
         meter = metrics.getShardMeter(shardIndex);
         stepTimer = meter.getStepTimer();
         loop = links.loop();
+        cpuPinner = setup.cpuPinner;
         spinPolicy = new SpinPolicy(
-                Runtime.getRuntime().availableProcessors() / topology.shardCount(),
+                cpuPinner.isEnabled()
+                        ? SpinPolicy.MIN_CORES_PER_SHARD
+                        : Runtime.getRuntime().availableProcessors() / topology.shardCount(),
                 ProcessMeter::readCoreWaitNanosOfCurrentThread,
                 System.nanoTime());
         connections = new ShardConnections(links, setup.applyDialOverrides(topology), auditor, metrics, this);
@@ -174,6 +178,7 @@ final class ShardRunner implements ShardInput {
     void start(DiskListener listener) {
         postEvent(() -> {
             TimeSlices.requestTimeSlice(TIME_SLICE);
+            cpuPinner.pinShardThread(shardIndex);
             shard.start(listener);
             hasTrustedReplica = shard.hasTrustedReplica();
             // A fixed rate would run a burst of ticks after a pause.

@@ -14,7 +14,7 @@ final class SpinPolicy {
     static final long STOP_OPERATIONS_PER_SECOND = 15_000;
 
     /** One for the loop, and one for the log, the store and the collector. */
-    private static final int MIN_CORES_PER_SHARD = 2;
+    static final int MIN_CORES_PER_SHARD = 2;
 
     // The highest shares of time in which the loop waits for a core.
     private static final double MAX_WAIT_SHARE_TO_START = 0.03;

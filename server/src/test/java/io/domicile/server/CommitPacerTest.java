@@ -17,7 +17,7 @@ class CommitPacerTest {
     private long flushIntervalNanos = Integer.MAX_VALUE;
     private final WriteStageTimer stageTimer = new WriteStageTimer();
     private final CommitPacer pacer =
-            new CommitPacer(commitDurations::add, stageTimer, () -> nowNanos, this::parkThread);
+            new CommitPacer(() -> {}, commitDurations::add, stageTimer, () -> nowNanos, this::parkThread);
 
     /** The delay of the records that each flush publishes, or null if it publishes none. */
     private Integer flushedDelayMillis;

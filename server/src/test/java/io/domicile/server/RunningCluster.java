@@ -204,6 +204,7 @@ final class RunningCluster {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 

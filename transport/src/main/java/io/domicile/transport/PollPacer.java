@@ -11,7 +11,7 @@ final class PollPacer {
     private static final double SOCKETS_PER_MIN_INTERVAL = 2;
 
     /** A spinning loop has the time for more polls. This bounds the frames per second that its peers must read. */
-    static final long SPINNING_INTERVAL_NANOS = 250_000;
+    static final long SPINNING_INTERVAL_NANOS = 125_000;
 
     private final long minIntervalNanos;
     private final long maxIntervalNanos;

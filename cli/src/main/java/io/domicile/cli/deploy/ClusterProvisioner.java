@@ -34,6 +34,7 @@ public final class ClusterProvisioner {
 
     private final ClusterDirectory directory;
     private final int memoryMib;
+    private final Map<String, NodeConfig.Cpus> cpusByNode = new TreeMap<>();
     private final @Nullable Path logFile;
 
     /**
@@ -174,6 +175,11 @@ public final class ClusterProvisioner {
         }
     }
 
+    /** Makes the configuration of {@code node}, which is written later, reserve {@code cpus}. */
+    public void reserveCpus(Topology.Node node, NodeConfig.Cpus cpus) {
+        cpusByNode.put(node.name(), cpus);
+    }
+
     private void writeNode(Topology.Location location, Topology.Node node, CertificateAuthority authority)
             throws IOException {
         Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node));
@@ -208,7 +214,8 @@ public final class ClusterProvisioner {
                 // A restore of the data directory must not remove the evidence of later erasures.
                 Path.of("audit"),
                 null,
-                null);
+                null,
+                cpusByNode.get(node.name()));
         config.write(directory.getConfigFile(node));
         config = NodeConfig.read(directory.getConfigFile(node));
         new CredentialFiles(config.caFile(), config.certFile(), config.keyFile())

@@ -67,7 +67,15 @@ public final class LocalCluster {
         Topology topology = LocalTopology.create(options, shardCount);
         Ports.requireFree(topology.listNodes(), "choose another --base-port");
         ClusterDirectory directory = new ClusterDirectory(root, topology);
-        new ClusterProvisioner(directory, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE).provision(progress);
+        ClusterProvisioner provisioner =
+                new ClusterProvisioner(directory, settings.getStoreMemoryMib(), NodeProcess.LOG_FILE);
+        if (options.pinsCpus()) {
+            List<Topology.Node> nodes = topology.listNodes();
+            CpuLayout layout = settings.createCpuLayout(shardCount);
+            nodes.forEach(node -> provisioner.reserveCpus(node, layout.getNodeCpus(nodes.indexOf(node))));
+            settings = settings.withSharedCpus(layout);
+        }
+        provisioner.provision(progress);
         for (Topology.Node node : topology.listNodes()) {
             new FirstStart(directory.getConfigFile(node)).prepareDataDirectory(true, false);
         }

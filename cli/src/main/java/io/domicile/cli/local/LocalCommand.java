@@ -61,6 +61,11 @@ public final class LocalCommand {
         @Option(names = "--no-delay", description = "Do not emulate the round trips between regions.")
         boolean noDelay;
 
+        @Option(
+                names = "--pin-cpus",
+                description = "Give each shard a CPU of its own. Use it only on CPUs that nothing else uses.")
+        boolean pinCpus;
+
         LocalOptions applyTo(LocalOptions defaults) {
             CommandException.requireArgument(
                     nodesPerRegion == null || jurisdictions == null,
@@ -69,7 +74,8 @@ public final class LocalCommand {
                     requireNonNullElse(nodesPerRegion, defaults.nodesPerRegion()),
                     requireNonNullElse(basePort, defaults.basePort()),
                     defaults.emulateDelays() && !noDelay,
-                    nodesPerRegion == null && jurisdictions == null ? defaults.jurisdictions() : jurisdictions);
+                    nodesPerRegion == null && jurisdictions == null ? defaults.jurisdictions() : jurisdictions,
+                    pinCpus ? Boolean.TRUE : defaults.pinCpus());
         }
     }
 
@@ -88,13 +94,14 @@ public final class LocalCommand {
         CommandException.requireArgument(
                 options.applyTo(fixed).equals(fixed)
                         && requireNonNullElse(options.shardCount, shardCount) == shardCount,
-                "the cluster in %s keeps the options it was created with: %s --shards %d --base-port %d%s"
+                "the cluster in %s keeps the options it was created with: %s --shards %d --base-port %d%s%s"
                         .formatted(
                                 options.root,
                                 formatSizeOption(fixed),
                                 shardCount,
                                 fixed.basePort(),
-                                fixed.emulateDelays() ? "" : " --no-delay"));
+                                fixed.emulateDelays() ? "" : " --no-delay",
+                                fixed.pinsCpus() ? " --pin-cpus" : ""));
         cluster.start();
         LocalStatus status = cluster.getStatus();
         console.printResult(status, () -> formatNodes(status.nodes()) + "\n\n" + formatExamples(cluster, status));

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the first of three consecutive ports per node
  * @param emulateDelays whether links add the round trips of real regions
  * @param jurisdictions the nodes per region of each jurisdiction; if it is null, all three have {@code nodesPerRegion}
+ * @param pinCpus true to divide the CPUs by a {@link CpuLayout}, or null
  */
 public record LocalOptions(
         int nodesPerRegion,
         int basePort,
         boolean emulateDelays,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Integer> jurisdictions) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Integer> jurisdictions,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean pinCpus) {
     private static final int MAX_NODES_PER_REGION = 16;
     private static final int MIN_PORT = 1024;
 
@@ -48,7 +50,11 @@ public record LocalOptions(
     }
 
     public LocalOptions(int nodesPerRegion, int basePort, boolean emulateDelays) {
-        this(nodesPerRegion, basePort, emulateDelays, null);
+        this(nodesPerRegion, basePort, emulateDelays, null, null);
+    }
+
+    boolean pinsCpus() {
+        return Boolean.TRUE.equals(pinCpus);
     }
 
     /** Returns options on a random range of free ports, so that several clusters can run at once. */

@@ -2,6 +2,7 @@ package io.domicile.cli.local;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sun.management.OperatingSystemMXBean;
 import io.domicile.cli.console.CommandException;
 import java.io.File;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resources of a local cluster. They are recorded at creation, so that a node restarted by a process on other
@@ -26,9 +29,16 @@ import java.util.stream.Collectors;
  * @param cpuCount the size of that set, or the cgroup's CPU quota if that is lower
  * @param memoryMib the machine's memory, or the cgroup's limit if that is lower
  * @param javaOptions additional JVM options of the nodes, separated by spaces
+ * @param sharedCpuList the part of {@code cpuList} that no thread is pinned to; null for all
  */
 record LocalSettings(
-        int formatVersion, LocalOptions options, String cpuList, int cpuCount, long memoryMib, String javaOptions) {
+        int formatVersion,
+        LocalOptions options,
+        String cpuList,
+        int cpuCount,
+        long memoryMib,
+        String javaOptions,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sharedCpuList) {
     static final String JAVA_OPTIONS_VARIABLE = "DOMICILE_NODE_JAVA_OPTIONS";
 
     /** The command, with arguments separated by spaces, with which the fault harness replaces {@code setsid}. */
@@ -69,7 +79,17 @@ record LocalSettings(
                 cpuList,
                 Runtime.getRuntime().availableProcessors(),
                 memoryBytes >> 20,
-                System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
+                System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""),
+                null);
+    }
+
+    CpuLayout createCpuLayout(int shardCount) {
+        return new CpuLayout(parseCpuList(cpuList).stream().boxed().toList(), options.getNodeCount(), shardCount);
+    }
+
+    LocalSettings withSharedCpus(CpuLayout layout) {
+        return new LocalSettings(
+                formatVersion, options, cpuList, cpuCount, memoryMib, javaOptions, layout.formatSharedCpus());
     }
 
     /** Returns the size of the union of both CPU sets. A shared CPU quota counts once. */
@@ -95,7 +115,8 @@ record LocalSettings(
         // launcher and ignores its terminal.
         List<String> command = new ArrayList<>(
                 List.of(System.getProperty(WRAPPER_PROPERTY, "setsid").split(" ", -1)));
-        command.addAll(List.of("prlimit", "--core=0", "taskset", "-c", cpuList));
+        command.addAll(
+                List.of("prlimit", "--core=0", "taskset", "-c", Objects.requireNonNullElse(sharedCpuList, cpuList)));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJavaOptions("jvm.options"));
         command.addAll(readJavaOptions("collector.options"));

@@ -49,8 +49,8 @@ class LocalCommandTest {
 
     @Test
     void givesEachListedJurisdictionItsOwnSize() throws IOException {
-        LocalOptions options =
-                new LocalOptions(1, LocalOptions.createOnFreePorts(1, true).basePort(), true, Map.of("eu", 2, "br", 1));
+        LocalOptions options = new LocalOptions(
+                1, LocalOptions.createOnFreePorts(1, true).basePort(), true, Map.of("eu", 2, "br", 1), null);
         LocalCluster.create(root, options, _ -> {});
 
         LocalCluster reopened = LocalCluster.open(root, _ -> {});

@@ -43,7 +43,7 @@ class LocalTopologyTest {
 
     @Test
     void dividesRecordedResourcesAmongNodes() {
-        LocalSettings settings = new LocalSettings(1, LocalOptions.DEFAULT, "4-5", 2, 24 << 10, "");
+        LocalSettings settings = new LocalSettings(1, LocalOptions.DEFAULT, "4-5", 2, 24 << 10, "", null);
 
         assertThat(settings.getStoreMemoryMib()).isEqualTo(409);
         assertThat(settings.createCommand("server", "--config", "node.json"))

@@ -179,6 +179,7 @@ final class ProxiedCluster implements AutoCloseable {
                 DEAD_NODE_DELAY_SECONDS,
                 config.auditDirectory(),
                 null,
-                config.walDirectory());
+                config.walDirectory(),
+config.cpus());
     }
 }
