@@ -180,6 +180,6 @@ final class ProxiedCluster implements AutoCloseable {
                 config.auditDirectory(),
                 null,
                 config.walDirectory(),
-config.cpus());
+                config.cpus());
     }
 }
