@@ -410,6 +410,93 @@ paths:
         "429": {$ref: "#/components/responses/Error429"}
         "503": {$ref: "#/components/responses/Error503"}
         "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/purge:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    post:
+      operationId: purge_customer
+      summary: Erase a customer's deleted and overwritten records
+      description: The customer stays. The result is a move whose destination is its source.
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ExpectedEpoch"
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "409": {$ref: "#/components/responses/Error409"}
+        "412": {$ref: "#/components/responses/Error412"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/holds:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+    get:
+      operationId: list_holds
+      summary: List a customer's legal holds
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Holds"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+  /v1/customers/{id}/holds/{hold}:
+    parameters:
+      - $ref: "#/components/parameters/CustomerId"
+      - $ref: "#/components/parameters/HoldName"
+    put:
+      operationId: put_hold
+      summary: Add or replace a legal hold
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/HoldOptions"}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
+    delete:
+      operationId: remove_hold
+      summary: Remove a legal hold
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The hold is removed.}
+        "400": {$ref: "#/components/responses/Error400"}
+        "403": {$ref: "#/components/responses/Error403"}
+        "404": {$ref: "#/components/responses/Error404"}
+        "413": {$ref: "#/components/responses/Error413"}
+        "421": {$ref: "#/components/responses/Error421"}
+        "422": {$ref: "#/components/responses/Error422"}
+        "429": {$ref: "#/components/responses/Error429"}
+        "500": {$ref: "#/components/responses/Error500"}
+        "503": {$ref: "#/components/responses/Error503"}
+        "504": {$ref: "#/components/responses/Error504"}
   /v1/feeds:
     post:
       operationId: open_feed
@@ -562,6 +649,12 @@ components:
       in: path
       required: true
       schema: {type: string}
+    HoldName:
+      name: hold
+      in: path
+      required: true
+      description: Up to 128 bytes of UTF-8.
+      schema: {type: string}
     ExpectedEpoch:
       name: expected_epoch
       in: query
@@ -675,6 +768,16 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Move"}
+    Hold:
+      description: The hold is in force.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Hold"}
+    Holds:
+      description: The holds of the customer.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Holds"}
     CustomerPage:
       description: Each customer's state is from after the request was sent.
       content:
@@ -784,7 +887,7 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Error409:
       description: The request conflicts with the state of the customer.
-      x-codes: [customer_exists, move_in_progress]
+      x-codes: [customer_exists, move_in_progress, hold_active]
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -1109,6 +1212,24 @@ components:
           oneOf:
             - $ref: "#/components/schemas/Receipt"
             - type: "null"
+    HoldOptions:
+      type: object
+      additionalProperties: false
+      properties:
+        blocks_move: {type: boolean, description: The hold also forbids a move to another jurisdiction.}
+    Hold:
+      type: object
+      required: [name, blocks_move]
+      properties:
+        name: {type: string}
+        blocks_move: {type: boolean}
+    Holds:
+      type: object
+      required: [holds]
+      properties:
+        holds:
+          type: array
+          items: {$ref: "#/components/schemas/Hold"}
     Receipt:
       type: object
       required: [format_version, cluster_id, move_id, source_jurisdiction, signed_by, holders, signed]
@@ -1161,6 +1282,7 @@ components:
             - method_not_allowed
             - customer_exists
             - move_in_progress
+            - hold_active
             - condition_failed
             - too_large
             - wrong_jurisdiction

@@ -9,6 +9,7 @@ import io.domicile.cli.console.Problems;
 import io.domicile.cli.data.CustomerCommand;
 import io.domicile.cli.data.DeleteCommand;
 import io.domicile.cli.data.GetCommand;
+import io.domicile.cli.data.HoldCommand;
 import io.domicile.cli.data.PutCommand;
 import io.domicile.cli.data.ScanCommand;
 import io.domicile.cli.data.TransactionCommand;
@@ -39,6 +40,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -83,6 +85,9 @@ public final class Main {
         CompletableFuture<Void> preloading = Preloader.preloadLibraries(arguments);
         CommandLine commandLine = new CommandLine(new Main()).addMixin("console", console);
         selectCommands(createCommands(console), arguments).forEach(commandLine::addSubcommand);
+        // An annotation cannot pass the console to a nested command.
+        Optional.ofNullable(commandLine.getSubcommands().get("customer"))
+                .ifPresent(customer -> customer.addSubcommand(new HoldCommand(console)));
         int exitCode = ArgumentRules.configureParser(commandLine)
                 .setOut(new PrintWriter(console.getOutput(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(console.getErrorOutput(), true, StandardCharsets.UTF_8))

@@ -149,6 +149,34 @@ public final class BlockingClient {
         return awaitResult(() -> client.eraseCustomer(customerId, options));
     }
 
+    public Move purgeCustomer(String customerId) {
+        return awaitResult(() -> client.purgeCustomer(customerId));
+    }
+
+    public Move purgeCustomer(String customerId, PlacementOptions options) {
+        return awaitResult(() -> client.purgeCustomer(customerId, options));
+    }
+
+    public void putHold(String customerId, Hold hold) {
+        awaitResult(() -> client.putHold(customerId, hold));
+    }
+
+    public void putHold(String customerId, Hold hold, RequestOptions options) {
+        awaitResult(() -> client.putHold(customerId, hold, options));
+    }
+
+    public void removeHold(String customerId, String name) {
+        awaitResult(() -> client.removeHold(customerId, name));
+    }
+
+    public void removeHold(String customerId, String name, RequestOptions options) {
+        awaitResult(() -> client.removeHold(customerId, name, options));
+    }
+
+    public List<Hold> listHolds(String customerId) {
+        return awaitResult(() -> client.listHolds(customerId));
+    }
+
     public Placement restoreCustomer(String customerId, List<Operation> puts) {
         return awaitResult(() -> client.restoreCustomer(customerId, puts));
     }

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.Rehome;
@@ -362,6 +363,68 @@ public final class DomicileClient implements AutoCloseable {
 
     public CompletableFuture<Move> eraseCustomer(String customerId, PlacementOptions options) {
         return sendMoveRequest(() -> encoder.encodeMove(customerId, StartMove.newBuilder(), options));
+    }
+
+    /**
+     * Starts to erase the deleted and overwritten records of a customer from all disks and backups. The customer stays, and the result is
+     * a move within this jurisdiction, which has a receipt once it is done. Needs role operator.
+     */
+    public CompletableFuture<Move> purgeCustomer(String customerId) {
+        return purgeCustomer(customerId, PlacementOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Move> purgeCustomer(String customerId, PlacementOptions options) {
+        return sendMoveRequest(() -> encoder.encodeMove(
+                customerId,
+                StartMove.newBuilder()
+                        .setDestinationJurisdiction(getJurisdiction())
+                        .setPurge(true),
+                options));
+    }
+
+    /** Adds a hold, or replaces the one of the same name. It aborts a move or a purge that it forbids, unless that has committed. Needs role operator. */
+    public CompletableFuture<Void> putHold(String customerId, Hold hold) {
+        return putHold(customerId, hold, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Void> putHold(String customerId, Hold hold, RequestOptions options) {
+        return editHolds(
+                customerId,
+                options,
+                () -> Request.newBuilder().setPutHold(encodeHold(hold.name()).setBlocksMove(hold.blocksMove())));
+    }
+
+    /** Removes a hold, or fails with {@code record_not_found}. Needs role operator. */
+    public CompletableFuture<Void> removeHold(String customerId, String name) {
+        return removeHold(customerId, name, RequestOptions.DEFAULT);
+    }
+
+    public CompletableFuture<Void> removeHold(String customerId, String name, RequestOptions options) {
+        return editHolds(customerId, options, () -> Request.newBuilder().setRemoveHold(encodeHold(name)));
+    }
+
+    /** Needs role operator. */
+    public CompletableFuture<List<Hold>> listHolds(String customerId) {
+        return sender.sendRequest(
+                () -> encoder.encodeCommand(
+                        customerId,
+                        Request.newBuilder().setListHolds(Empty.getDefaultInstance()),
+                        RequestOptions.DEFAULT),
+                (response, trace) -> response.toMessage().getHoldList().getHoldsList().stream()
+                        .map(hold -> new Hold(hold.getName(), hold.getBlocksMove()))
+                        .toList());
+    }
+
+    private CompletableFuture<Void> editHolds(
+            String customerId, RequestOptions options, Supplier<Request.Builder> command) {
+        return sender.sendRequest(
+                        () -> encoder.encodeCommand(customerId, command.get(), options.withKeepHome(true)),
+                        decoder::decodePlacement)
+                .thenAccept(placement -> {});
+    }
+
+    private static LegalHold.Builder encodeHold(String name) {
+        return LegalHold.newBuilder().setNameBytes(Contents.encodeUtf8(name));
     }
 
     /**

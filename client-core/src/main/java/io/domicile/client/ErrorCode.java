@@ -11,6 +11,8 @@ public enum ErrorCode {
     CUSTOMER_NOT_FOUND(false),
     CUSTOMER_EXISTS(false),
     MOVE_IN_PROGRESS(false),
+    /** A legal hold forbids the erasure, the purge or the move. */
+    HOLD_ACTIVE(false),
     CONDITION_FAILED(false),
     IDEMPOTENCY_MISMATCH(false),
     /** The idempotency key belongs to a write that {@code backup restore} has undone. */

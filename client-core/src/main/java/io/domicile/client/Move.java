@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * The status of a jurisdiction move or an erasure.
+ * The status of a jurisdiction move, an erasure or a purge.
  *
  * @param destinationJurisdiction empty for an erasure
  * @param destinationHome empty for an erasure, and for a move that {@code region recover} reconstructed
@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param receipt present in state {@link State#DONE}
  * @param startedAtMillis 0 for a move that {@code region recover} reconstructed
  * @param finishedAtMillis 0 until the move has finished
+ * @param isPurge the customer stays, so the destination is the source
  */
 public record Move(
         String moveId,
@@ -22,7 +23,29 @@ public record Move(
         List<String> waitingFor,
         Optional<SignedReceipt> receipt,
         long startedAtMillis,
-        long finishedAtMillis) {
+        long finishedAtMillis,
+        boolean isPurge) {
+
+    public Move(
+            String moveId,
+            State state,
+            Optional<String> destinationJurisdiction,
+            Optional<String> destinationHome,
+            List<String> waitingFor,
+            Optional<SignedReceipt> receipt,
+            long startedAtMillis,
+            long finishedAtMillis) {
+        this(
+                moveId,
+                state,
+                destinationJurisdiction,
+                destinationHome,
+                waitingFor,
+                receipt,
+                startedAtMillis,
+                finishedAtMillis,
+                false);
+    }
     /** The phase of a move. */
     public enum State {
         COPYING,

@@ -139,7 +139,8 @@ final class ResultDecoder {
                 List.copyOf(status.getWaitingForList()),
                 status.hasReceipt() ? Optional.of(SignedReceipt.of(status.getReceipt())) : Optional.empty(),
                 status.getStartedAtMillis(),
-                status.getFinishedAtMillis());
+                status.getFinishedAtMillis(),
+                status.getPurge());
     }
 
     private static Contents copyContents(ByteBuffer bytes) {

@@ -90,6 +90,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public boolean prepareRewrite(Digest digest, int generation) {
+        return shard.getComponents().rewriter.prepareRewrite(digest, generation);
+    }
+
+    @Override
     public long getMaxApplyBytes() {
         return shard.getComponents().checkpointer.getMaxApplyBytes();
     }

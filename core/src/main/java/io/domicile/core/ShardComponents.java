@@ -32,6 +32,7 @@ import io.domicile.core.partition.Partition;
 import io.domicile.core.partition.Partitions;
 import io.domicile.core.partition.Purger;
 import io.domicile.core.partition.ReplicaLifecycle;
+import io.domicile.core.partition.Rewriter;
 import io.domicile.core.partition.Router;
 import io.domicile.core.partition.TickProposer;
 import io.domicile.core.partition.WaitList;
@@ -91,6 +92,7 @@ final class ShardComponents {
     final Peers peers;
     final Partitions partitions;
     final TickProposer tickProposer;
+    final Rewriter rewriter;
     final LogRetention logRetention;
     final BacklogReader backlogReader;
     final MarkerRetention markerRetention;
@@ -155,6 +157,7 @@ final class ShardComponents {
         partitions = new Partitions(localShard, store);
 
         tickProposer = new TickProposer(clock, hybridClock, health, partitions);
+        rewriter = new Rewriter(settings, clock, health, loopScheduler, partitions, customers);
         markerRetention = new MarkerRetention(clock, store, partitions);
         logRetention = new LogRetention(localShard, settings, clock, counters, scheduler, log, store, partitions);
         backlogReader = new BacklogReader(settings, clock, counters, loopScheduler, log);

@@ -110,6 +110,9 @@ public final class Limits {
     /** One order to recover a jurisdiction repeats at most this many erasures. */
     public static final int MAX_REPEATED_ERASURES = 1_000_000;
 
+    public static final int MAX_HOLDS = 100;
+    public static final int MAX_HOLD_NAME_BYTES = 128;
+
     /** 100 years. */
     public static final long MAX_TTL_SECONDS = 36_500L * 24 * 3_600;
 

@@ -35,9 +35,20 @@ public final class Requests {
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
             case TRANSACTION -> request.hasPart() || hasMutation(request.getTransaction());
-            case CREATE_CUSTOMER, REHOME, START_MOVE, RESTORE_RECORDS, RELEASE_CUSTOMER, PREPARE_RESTORE -> true;
+            case CREATE_CUSTOMER,
+                    REHOME,
+                    START_MOVE,
+                    RESTORE_RECORDS,
+                    RELEASE_CUSTOMER,
+                    PREPARE_RESTORE,
+                    PUT_HOLD,
+                    REMOVE_HOLD -> true;
             default -> false;
         };
+    }
+
+    public static boolean editsHolds(Request request) {
+        return request.hasPutHold() || request.hasRemoveHold();
     }
 
     public static boolean isErase(Request request) {
@@ -61,6 +72,7 @@ public final class Requests {
         return request.hasTransaction()
                 || (request.hasScan() && !request.getScan().getReadsDuplicate())
                 || request.hasRestoreRecords()
+                || editsHolds(request)
                 || !request.getReadChanges()
                         .getWindow()
                         .getSnapshot()
@@ -100,6 +112,9 @@ public final class Requests {
             case EXCHANGE_ERASURES -> Permission.BACK_UP;
             case SHARE_TIME -> Permission.WRITE_CATALOG;
             case START_MOVE,
+                    PUT_HOLD,
+                    REMOVE_HOLD,
+                    LIST_HOLDS,
                     GET_MOVE,
                     ABORT_MOVE,
                     RELEASE_CUSTOMER,

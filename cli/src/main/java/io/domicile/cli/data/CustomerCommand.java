@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code customer} commands. */
-@Command(name = "customer", description = "Create, list, locate, re-home, move, erase, restore and release customers.")
+@Command(
+        name = "customer",
+        description = "Create, list, locate, re-home, move, erase, purge, hold, restore and release customers.")
 public final class CustomerCommand {
     private final Console console;
 
@@ -119,6 +121,25 @@ public final class CustomerCommand {
                     customer.id,
                     client -> new StartedMove(
                             client, client.eraseCustomer(customer.id, placement.createPlacementOptions())));
+            options.printStartedMove(console, started.source()::getMove, started.move());
+        }
+    }
+
+    @Command(
+            name = "purge",
+            description =
+                    "Erase a customer's deleted and overwritten records from all disks and backups. The customer stays.")
+    void purgeCustomer(
+            @Mixin CustomerOptions customer,
+            @Mixin PlacementCommandOptions placement,
+            @Mixin MoveOptions options,
+            @Mixin ConfirmationOption confirmation) {
+        confirmation.requireConfirmation("after a purge, no backup can restore an earlier state of the customer");
+        try (Router router = customer.connection.connect(Role.ADMIN)) {
+            StartedMove started = router.route(
+                    customer.id,
+                    client -> new StartedMove(
+                            client, client.purgeCustomer(customer.id, placement.createPlacementOptions())));
             options.printStartedMove(console, started.source()::getMove, started.move());
         }
     }

@@ -47,11 +47,13 @@ public final class MoveWaiter {
     static String describeMove(Move move) {
         return "%s %s%s: %s%s"
                 .formatted(
-                        move.destinationJurisdiction().isPresent() ? "move" : "erasure",
+                        move.isPurge()
+                                ? "purge"
+                                : move.destinationJurisdiction().isPresent() ? "move" : "erasure",
                         move.moveId(),
                         move.destinationHome()
                                 .or(move::destinationJurisdiction)
-                                .map(destination -> " to " + destination)
+                                .map(destination -> (move.isPurge() ? " in " : " to ") + destination)
                                 .orElse(""),
                         move.state().getStateName(),
                         move.waitingFor().isEmpty() ? "" : ", waiting for " + String.join(", ", move.waitingFor()));

@@ -223,11 +223,13 @@ public final class ReceiptCommand {
     }
 
     private static String formatReceipt(ReceiptJson receipt, List<String> unsignedFields) {
+        String name = (receipt.describesPurge() ? "purge " : "move ") + receipt.moveId();
+        String erased = receipt.describesPurge() ? "deleted or overwritten record" : "copy";
         StringBuilder text = new StringBuilder(receipt.describeRemainingBytes()
-                .map(problem -> "The receipt is valid: move %s left no file with a copy in %s, but %s.\n"
-                        .formatted(receipt.moveId(), receipt.sourceJurisdiction(), problem))
-                .orElse("The receipt is valid: move %s left no copy in %s.\n"
-                        .formatted(receipt.moveId(), receipt.sourceJurisdiction())));
+                .map(problem -> "The receipt is valid: %s left no file with a %s in %s, but %s.\n"
+                        .formatted(name, erased, receipt.sourceJurisdiction(), problem))
+                .orElse("The receipt is valid: %s left no %s in %s.\n"
+                        .formatted(name, erased, receipt.sourceJurisdiction())));
         if (summarizeOverwrites(receipt) == null) {
             text.append("That assumes file systems that overwrite in place; a version 1 statement names none.\n");
         }

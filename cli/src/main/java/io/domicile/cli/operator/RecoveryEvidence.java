@@ -72,7 +72,7 @@ final class RecoveryEvidence {
                 (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
                         .add(moveId.digest());
                 firstErasureAttempts.merge(moveId.digest(), moveId.attempt(), Math::min);
-            } else {
+            } else if (!receipt.describesPurge()) {
                 (destination.equals(jurisdiction) ? newestAttemptsHere : newestAttemptsAbroad)
                         .merge(moveId.digest(), moveId.attempt(), Math::max);
             }

@@ -2,7 +2,9 @@ package io.domicile.core.customer;
 
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
@@ -101,7 +103,21 @@ public final class Moves {
 
     /** Returns the attempt that brought the customer here, or 0 if it was created here. */
     public static int getArrivalAttempt(int generation, PlacementOrBuilder placement) {
-        return Math.max(placement.getLost() ? 0 : generation, placement.getArrivalAttempt());
+        return Math.max(
+                placement.getLost() ? 0 : getArrivalGeneration(generation, placement), placement.getArrivalAttempt());
+    }
+
+    /** Returns the {@code generation} of a header as if it had had no purge. Other jurisdictions know only this one. */
+    public static int getArrivalGeneration(int generation, PlacementOrBuilder placement) {
+        return generation == placement.getPurgeGeneration() ? placement.getArrivalGeneration() : generation;
+    }
+
+    public static int getArrivalGeneration(CustomerHeader header) {
+        return getArrivalGeneration(header.getGeneration(), header.getPlacement());
+    }
+
+    public static int getArrivalGeneration(HeaderView header) {
+        return getArrivalGeneration(header.getGeneration(), header.getPlacement());
     }
 
     /** Records that move {@code attempt} came from {@code source}, and drops the sources of finished moves. */
@@ -133,6 +149,7 @@ public final class Moves {
                         .setAttempt(move.getAttempt())
                         .setEpoch(epoch)
                         .setPinned(false)
+                        .clearHasHolds()
                         .setHintJurisdiction(move.getDestinationJurisdiction())
                         .setErased(move.getDestinationJurisdiction().isEmpty())
                         .setNeedsWitness(move.getDestinationJurisdiction().isEmpty()),
@@ -141,6 +158,21 @@ public final class Moves {
                         .setEpoch(epoch)
                         .setDepartureTime(change.getHeader().getCommitTime())
                         .setDepartureVersion(change.getHeader().getVersion())
+                        .setDecisionSequence(change.getHeader().getSequence()));
+    }
+
+    /**
+     * The commit of a purge. It is a change of its own, so its attempt is committed before it becomes a generation. Otherwise a recovery
+     * could commit a discarded purge with the generation of a later departure, which would then erase nothing.
+     */
+    public static Change.Builder commitPurge(Change.Builder change, Placement placement, Move purge) {
+        int arrivalGeneration = getArrivalGeneration(change.getHeader().getGeneration(), placement);
+        change.setRewritesRecords(true).getHeaderBuilder().setGeneration(purge.getAttempt());
+        return putMove(
+                change,
+                placement.toBuilder().setPurgeGeneration(purge.getAttempt()).setArrivalGeneration(arrivalGeneration),
+                purge.toBuilder()
+                        .setState(MoveState.MOVE_STATE_ERASING)
                         .setDecisionSequence(change.getHeader().getSequence()));
     }
 

@@ -18,6 +18,10 @@ public final class ResultKeys {
     private final Slice key = new Slice();
     private int usedBytes;
 
+    public static boolean isResultKey(Slice key) {
+        return SystemKeys.isSystemKey(key) && key.getLength() > 1 && "irs".indexOf(key.getByte(1)) >= 0;
+    }
+
     public Slice encodeRequestId(RequestIdView id) {
         buffer.position(PREFIX_BYTES);
         if (id.getSlot() != 0) {

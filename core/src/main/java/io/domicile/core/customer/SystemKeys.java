@@ -28,6 +28,9 @@ public final class SystemKeys {
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
     public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
 
+    /** The value is an encoded {@code HoldList}. */
+    public static final ByteString HOLDS = ByteString.copyFrom(new byte[] {PREFIX, 'l'});
+
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
@@ -40,8 +43,8 @@ public final class SystemKeys {
     /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
     private static final byte JOURNAL_KIND = 'a';
 
-    /** In ascending order: the results of idempotency keys, the creation, and the restores. */
-    private static final String BACKED_UP_KINDS = "iku";
+    /** In ascending order: the results of idempotency keys, the creation, the holds, and the restores. */
+    private static final String BACKED_UP_KINDS = "iklu";
 
     private SystemKeys() {}
 

@@ -25,6 +25,10 @@ public final class Timers {
         return new Slice().wrap(key.array());
     }
 
+    public static boolean isTimerKey(Slice key) {
+        return SystemKeys.isSystemKey(key) && key.getLength() > 1 && key.getByte(1) == PREFIX.byteAt(1);
+    }
+
     public static long decodeDeadline(ByteString timerKey) {
         return timerKey.substring(PREFIX.size()).asReadOnlyByteBuffer().getLong();
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.feed;
 
+import io.domicile.protocol.wire.Entry;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
@@ -213,19 +214,19 @@ final class PageWriter {
             addEvent(event);
             window.setCustomerTime(next.time());
         } else {
-            startSnapshotAt(next.time(), next.record().getVersion());
+            startSnapshotAt(next.time(), next.record().getVersion(), /* endsWindow= */ false);
         }
     }
 
     /** Starts a snapshot as of the customer's last change in the window, or finishes the customer without one. */
     private void startSnapshotAtEnd() {
         if (header.getCommitTime() <= endTime) {
-            startSnapshotAt(header.getCommitTime(), header.getVersion());
+            startSnapshotAt(header.getCommitTime(), header.getVersion(), /* endsWindow= */ true);
             return;
         }
         JournalReader.Entry next = journal.findEntry(digest, endTime);
         if (next != null && next.followsTime(endTime) && !next.isExpired(header)) {
-            startSnapshotAt(next.record().getPreviousTime(), next.getPreviousVersion());
+            startSnapshotAt(next.record().getPreviousTime(), next.getPreviousVersion(), /* endsWindow= */ true);
             return;
         }
         if (next == null || !next.isCreation()) {
@@ -234,9 +235,12 @@ final class PageWriter {
         window.setCustomerTime(endTime);
     }
 
-    private void startSnapshotAt(long time, long version) {
-        window.setSnapshot(
-                SnapshotPosition.newBuilder().setTime(time).setVersion(version).setCompleteTime(time));
+    private void startSnapshotAt(long time, long version, boolean endsWindow) {
+        window.setSnapshot(SnapshotPosition.newBuilder()
+                .setTime(time)
+                .setVersion(version)
+                .setCompleteTime(time)
+                .setEndsWindow(endsWindow));
     }
 
     private void postponeSnapshot() {
@@ -258,11 +262,11 @@ final class PageWriter {
                 : Math.max(snapshot.getCompleteTime(), header.getCommitTime());
         if (nextKey == null) {
             event.setLast(true).setCompleteTime(completeTime);
-            window.clearSnapshot().setCustomerTime(snapshot.getTime());
+            window.clearSnapshot().setCustomerTime(snapshot.getEndsWindow() ? endTime : snapshot.getTime());
         } else {
             window.setSnapshot(snapshot.toBuilder().setNextKey(nextKey).setCompleteTime(completeTime));
         }
-        page.addEvents(event);
+        addEvent(event);
     }
 
     /** Adds the records of a snapshot of {@code version} up to the first omitted system key. Returns where it continues, or null. */

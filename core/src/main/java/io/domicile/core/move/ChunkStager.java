@@ -162,6 +162,8 @@ final class ChunkStager {
                                     chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
                             .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
                             .setEpoch(chunk.getEpoch())
+                            .setHasHolds(finalState.getHasHolds())
+                            .clearBlocksMove()
                             .setStream(chunk.getData().getStream())
                             .setResumedStream(chunk.hasFinalState() ? 0 : chunk.getResumedStream())
                             .setNextChunk(chunk.hasFinalState() ? chunkCount : 0));

@@ -4,6 +4,7 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
+import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
@@ -278,10 +279,13 @@ public final class MoveDriver {
                 .setState(move.getState())
                 .setDestinationJurisdiction(move.getDestinationJurisdiction())
                 .setDestinationHome(move.getDestinationHome())
+                .setPurge(move.getPurge())
                 .setStartedAtMillis(move.getStartedAtMillis())
                 .setFinishedAtMillis(move.getFinishedAtMillis());
         if (move.getState() == MoveState.MOVE_STATE_DONE) {
             status.setReceipt(move.getReceipt());
+        } else if (Moves.isUndecided(move) && move.getPurge()) {
+            status.addWaitingFor(customer.admitsContents() ? "transactions" : "disk space");
         } else if (Moves.isUndecided(move)) {
             status.addWaitingFor(move.getDestinationJurisdiction());
             if (getSlots(move.getDestinationJurisdiction()).isQueued(customer.getDigest())) {
@@ -402,7 +406,9 @@ public final class MoveDriver {
         }
         long delayMillis = Settlement.MAX_HOLDER_POLL_MILLIS;
         for (Move move : customer.getPlacement().getMovesList()) {
-            if (Moves.isUndecided(move)) {
+            if (Moves.isUndecided(move) && move.getPurge()) {
+                delayMillis = Math.min(delayMillis, advancePurge(customer, move));
+            } else if (Moves.isUndecided(move)) {
                 delayMillis = Math.min(delayMillis, advanceTransfer(customer, progress, move));
             } else if (Moves.isFinished(move)) {
                 progress.settlements.remove(move.getAttempt());
@@ -424,6 +430,16 @@ public final class MoveDriver {
             return Math.min(delayMillis, progress.announcement.advanceAnnouncement(customer));
         }
         return delayMillis;
+    }
+
+    /** An intent can hold values that it has read, so the commit waits for it. */
+    private long advancePurge(OwnedCustomer customer, Move purge) {
+        if (!customer.admitsContents() || !customer.tryDrainTransactions()) {
+            return POLL_MILLIS;
+        }
+        counters.count(Counter.CUSTOMERS_PURGED);
+        customer.propose(Moves.commitPurge(customer.createChange(), customer.getPlacement(), purge), Completion.IGNORE);
+        return PROPOSED;
     }
 
     private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {

@@ -230,7 +230,9 @@ final class Settlement {
     }
 
     private static boolean hasDestination(Move move) {
-        return !move.getInbound() && !move.getDestinationJurisdiction().isEmpty();
+        return !move.getInbound()
+                && !move.getPurge()
+                && !move.getDestinationJurisdiction().isEmpty();
     }
 
     private boolean awaitsDestination(Move move) {

@@ -246,6 +246,7 @@ final class Transfer {
                     .setWatermarkMillis(header.getWatermarkMillis())
                     .setLatestRequestMillis(header.getLatestRequestMillis())
                     .setRequestOffsetMillis(header.getRequestOffsetMillis())
+                    .setHasHolds(header.getPlacement().getHasHolds())
                     .setFirstDeadlineMillis(header.getFirstDeadlineMillis())
                     .setCommitTime(header.getCommitTime()));
         }

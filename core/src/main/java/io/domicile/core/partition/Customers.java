@@ -61,6 +61,7 @@ public final class Customers {
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
+    private final Map<Digest, RecordRewrite> rewrites = new HashMap<>();
     private final HeaderView storedHeader = new HeaderView();
     private long retainedBytes;
     private boolean hasNewRepair;
@@ -265,9 +266,35 @@ public final class Customers {
         }
     }
 
+    RecordRewrite openRewrite(Digest digest, int generation) {
+        RecordRewrite rewrite = addObserver(digest, new RecordRewrite(this, digest, generation));
+        rewrites.put(digest, rewrite);
+        return rewrite;
+    }
+
+    @Nullable
+    RecordRewrite findRewrite(Digest digest) {
+        return rewrites.get(digest);
+    }
+
+    void removeRewrite(Digest digest, RecordRewrite rewrite) {
+        rewrites.remove(digest, rewrite);
+        removeObserver(digest, rewrite);
+    }
+
+    /** The store allows one import per customer. */
+    private boolean isRewriting(Digest digest) {
+        RecordRewrite rewrite = rewrites.get(digest);
+        return rewrite != null && rewrite.hasStarted();
+    }
+
+    boolean hasImport(Digest digest) {
+        return imports.containsKey(digest);
+    }
+
     boolean beginImport(Digest digest, int generation) {
         discardImport(digest);
-        if (generation < getHeader(digest).getGeneration()) {
+        if (generation < getHeader(digest).getGeneration() || isRewriting(digest)) {
             return false;
         }
         imports.put(digest, new OpenImport(generation, store.beginImport(digest, generation), false));
@@ -276,7 +303,9 @@ public final class Customers {
 
     boolean beginDeltaImport(Digest digest, DeltaBase base) {
         discardImport(digest);
-        if (base.getGeneration() != getHeader(digest).getGeneration() || !store.acceptsDelta(digest)) {
+        if (base.getGeneration() != getHeader(digest).getGeneration()
+                || !store.acceptsDelta(digest)
+                || isRewriting(digest)) {
             return false;
         }
         imports.put(digest, new OpenImport(base.getGeneration(), store.beginDeltaImport(digest), true));
@@ -369,7 +398,10 @@ public final class Customers {
         ChangeView change = ChangeSizes.isStorable(committed) ? committed : ChangeSizes.removeKeyDigests(committed);
         Digest digest = change.getDigest();
         HeaderView header = change.getHeader();
-        if (change.isClear()) {
+        if (change.rewritesRecords()) {
+            installRewrite(change);
+            return;
+        } else if (change.isClear()) {
             forgetRecords(digest);
             OpenImport open = imports.get(digest);
             if (open != null && open.generation() < header.getGeneration()) {
@@ -388,6 +420,22 @@ public final class Customers {
         }
         observeHeader(header);
         store.apply(change);
+    }
+
+    /** Damaged records cannot be rewritten. They are erased too, and a peer's copy replaces them. */
+    private void installRewrite(ChangeView change) {
+        Digest digest = change.getDigest();
+        CustomerHeader header = change.getHeader().toMessage();
+        if (isDamaged(digest)) {
+            adoptDamagedHeader(digest, header);
+            return;
+        }
+        RecordStore.Import records =
+                Objects.requireNonNull(rewrites.get(digest)).takeImport();
+        records.add(change.toMessage().getMutationsList());
+        forgetRecords(digest);
+        observeHeader(change.getHeader());
+        records.install(header);
     }
 
     private void observeHeader(HeaderView header) {

@@ -77,6 +77,7 @@ public final class DeferredCutovers {
                 && move.getDecisionSequence() == header.getSequence()
                 && !move.getDestinationJurisdiction().isEmpty()
                 && move.getIncarnation() == 0
-                && !move.getGrantsClaim();
+                && !move.getGrantsClaim()
+                && !move.getPurge();
     }
 }

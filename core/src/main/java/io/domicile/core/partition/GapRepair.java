@@ -28,7 +28,10 @@ final class GapRepair {
         List<Change> repairs = new ArrayList<>();
         heldChanges.getAll().forEach((digest, held) -> {
             CustomerHeader header = customers.getHeader(digest);
-            if (header.getPlacement().getHome() == home) {
+            // The commit of a purge can wait for its rewrite, without a gap.
+            boolean awaitsRewrite = held.getFirst().change().getRewritesRecords()
+                    && held.getFirst().getPreviousSequence() == header.getSequence();
+            if (header.getPlacement().getHome() == home && !awaitsRewrite) {
                 repairs.add(
                         heldChanges.getDetached().contains(held.getFirst())
                                 ? createDetachedRepair(header, held)

@@ -40,7 +40,7 @@ final class JournalWriter {
 
     /** Returns the {@code journal_expiry_millis} after {@code change}. */
     static long computeExpiryMillis(HeaderView previous, ChangeView change) {
-        if (change.isClear()) {
+        if (change.isClear() || change.rewritesRecords()) {
             return 0;
         }
         long expiryMillis = change.getJournalRetentionSeconds() != 0 && change.hasMutations()
@@ -68,7 +68,7 @@ final class JournalWriter {
         if (previous.getSequence() == 0 && !change.isClear()) {
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
             encodeMutations(change, version);
-        } else if (change.isClear() || !Customers.isServed(previous.getPlacement())) {
+        } else if (change.isClear() || change.rewritesRecords() || !Customers.isServed(previous.getPlacement())) {
             // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
         } else {

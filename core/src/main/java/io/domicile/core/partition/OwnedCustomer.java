@@ -374,7 +374,7 @@ public final class OwnedCustomer implements ExpiryContext {
                 partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange, journalRetentionSeconds);
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
-        if (change.isClear() ? !change.getHeader().hasPlacement() : raisesGeneration) {
+        if ((change.isClear() || change.rewritesRecords()) ? !change.getHeader().hasPlacement() : raisesGeneration) {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
         if (!ChangeSizes.isStorable(change)) {

@@ -81,6 +81,7 @@ public final class Partition {
                 counters,
                 customers,
                 waitList,
+                listener,
                 (entry, home) -> groupFactory.appendDetachedEntry(replicas, home, entry));
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             groupsByHome[home] = groupFactory.createGroup(this, home, freeSpace);

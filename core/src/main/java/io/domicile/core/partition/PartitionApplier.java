@@ -29,6 +29,7 @@ public final class PartitionApplier {
     private final Counters counters;
     private final Customers customers;
     private final WaitList waitList;
+    private final PartitionListener listener;
     private final HeldChanges heldChanges = new HeldChanges();
     private final DetachedChanges detachedChanges;
     private final List<ApplySubscriber> subscribers = new ArrayList<>();
@@ -41,7 +42,9 @@ public final class PartitionApplier {
             Counters counters,
             Customers customers,
             WaitList waitList,
+            PartitionListener listener,
             ObjIntConsumer<PartitionEntry> detachedEntryWriter) {
+        this.listener = listener;
         this.clock = clock;
         this.counters = counters;
         this.customers = customers;
@@ -148,7 +151,7 @@ public final class PartitionApplier {
         detachedChanges.applyRestoredChanges(this::applyHeldChanges);
     }
 
-    private void applyHeldChanges(Digest digest) {
+    void applyHeldChanges(Digest digest) {
         if (heldChanges.contains(digest)) {
             heldChanges.drain(digest, held -> tryApply(ChangeView.copyOf(held.change()), held.home()));
         }
@@ -170,6 +173,9 @@ public final class PartitionApplier {
             return true;
         }
         if (change.isScrubbed() || (followsGap(change, previous) && !change.isClear())) {
+            return false;
+        }
+        if (change.rewritesRecords() && !listener.prepareRewrite(change.getDigest(), header.getGeneration())) {
             return false;
         }
         counters.count(Counter.ENTRIES_APPLIED);

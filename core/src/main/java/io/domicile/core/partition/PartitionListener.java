@@ -21,6 +21,9 @@ public interface PartitionListener {
     /** The customer's generation has risen, so any contents of a lower one must be erased. */
     void notifyGeneration(Digest digest, int generation);
 
+    /** See {@link Rewriter#prepareRewrite}. */
+    boolean prepareRewrite(Digest digest, int generation);
+
     /** A tombstone has covered contents that this replica stored. */
     void requestPurge();
 

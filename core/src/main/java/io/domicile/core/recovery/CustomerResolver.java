@@ -256,7 +256,7 @@ final class CustomerResolver {
         }
         boolean hasArrived = Customers.isResident(previous)
                 && foreign.attempt() > 0
-                && previous.getGeneration() == foreign.attempt();
+                && Moves.getArrivalGeneration(previous) == foreign.attempt();
         return local.attempt() > foreign.attempt() || hasArrived ? local : foreign;
     }
 
@@ -359,6 +359,7 @@ final class CustomerResolver {
                 ? known.toBuilder()
                 : Move.newBuilder().setAttempt(attempt).setArrivalAttempt(findLastArrival(attempt));
         move.setState(state)
+                .clearPurge()
                 .setDestinationJurisdiction(destination.jurisdiction())
                 .setIncarnation(incarnation)
                 .setEpoch(destination.summary().getEpoch() + (state == MoveState.MOVE_STATE_ERASING ? 1 : 0))

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerSummary;
 import io.domicile.protocol.wire.MoveState;
@@ -86,7 +87,7 @@ record ForeignRecord(String jurisdiction, Location location, CustomerSummary sum
     int compareCopy(CustomerHeader header) {
         return summary.getVersion() != header.getVersion()
                 ? Long.compare(summary.getVersion(), header.getVersion())
-                : Integer.compare(summary.getGeneration(), header.getGeneration());
+                : Integer.compare(summary.getGeneration(), Moves.getArrivalGeneration(header));
     }
 
     /** Returns whether the customer is lost here, and no move of it is known. It may have arrived in the lost history. */

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.IdReservations;
@@ -214,8 +215,9 @@ final class InventoryResponder {
                 || !placement.getHintJurisdiction().isEmpty()
                 || placement.getArrivalAttempt() > 0
                 || placement.getSettledAttempt() > 0
-                || (Customers.isResident(header) && header.getGeneration() > 0)
+                || (Customers.isResident(header) && Moves.getArrivalGeneration(header) > 0)
                 || placement.getMovesList().stream()
+                        .filter(move -> !move.getPurge())
                         .anyMatch(move -> move.getInbound()
                                 || move.getArrivalAttempt() > 0
                                 || !move.getDestinationJurisdiction().isEmpty());
@@ -230,7 +232,7 @@ final class InventoryResponder {
                 .setSequence(header.getSequence())
                 .setVersion(header.getVersion())
                 .setEpoch(placement.getEpoch())
-                .setGeneration(header.getGeneration())
+                .setGeneration(Moves.getArrivalGeneration(header))
                 .setSettledAttempt(placement.getSettledAttempt())
                 .setArrivalAttempt(
                         placement.getLost() || Customers.isResident(header) ? placement.getArrivalAttempt() : 0)
@@ -243,6 +245,9 @@ final class InventoryResponder {
                 .filter(source -> !source.getJurisdiction().equals(requester))
                 .forEach(source -> summary.addOtherSourceAttempts(source.getAttempt()));
         for (Move move : placement.getMovesList()) {
+            if (move.getPurge()) {
+                continue;
+            }
             summary.addMoves(MoveSummary.newBuilder()
                     .setAttempt(move.getAttempt())
                     .setState(move.getState())

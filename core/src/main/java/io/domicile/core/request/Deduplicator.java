@@ -27,6 +27,7 @@ import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.KeyedResult;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
@@ -217,6 +218,7 @@ final class Deduplicator {
         }
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
+        resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
         record.getValue().wrap(resultWriter.getSlice());
         // A delta selects records by version, and only a successful transaction has raised the header's.
         long version =
@@ -230,11 +232,21 @@ final class Deduplicator {
         resultWriter.writeBytes(
                 StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, getKeyedCommand(request)));
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
+        resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
         record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
         record.getValue().wrap(resultWriter.getSlice());
         record.setMetadata(0, false, computeKeyRetentionMillis());
         record.writeTo(intent, Change.MUTATIONS_FIELD_NUMBER);
         clear();
+    }
+
+    private static boolean hasGet(RequestView request) {
+        for (int index = 0; index < request.getOperationCount(); index++) {
+            if (request.getOperation(index).getType() == OperationType.OPERATION_TYPE_GET) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long computeKeyRetentionMillis() {

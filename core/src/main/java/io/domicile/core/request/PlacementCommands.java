@@ -179,7 +179,10 @@ final class PlacementCommands {
     Response.Builder startMove(OwnedCustomer customer, Request request, Change.Builder change) {
         StartMove command = request.getStartMove();
         String destination = command.getDestinationJurisdiction();
-        if (destination.equals(localShard.getJurisdiction().name())) {
+        boolean staysHere = destination.equals(localShard.getJurisdiction().name());
+        if (command.getPurge() && !staysHere) {
+            return Failures.createInvalid("the destination of a purge must be the jurisdiction of the request");
+        } else if (staysHere && !command.getPurge()) {
             return Failures.createInvalid("the customer already resides in " + destination + "; use rehome");
         }
         if (!destination.isEmpty()
@@ -192,6 +195,10 @@ final class PlacementCommands {
             }
         }
         Placement placement = customer.getPlacement();
+        Response.Builder refusal = HoldCommands.checkHolds(placement, command);
+        if (refusal != null) {
+            return refusal;
+        }
         if (command.hasExpectedEpoch() && command.getExpectedEpoch() != placement.getEpoch()) {
             return refuseEpoch(placement, command.getExpectedEpoch());
         }
@@ -212,7 +219,8 @@ final class PlacementCommands {
         Move.Builder move = Move.newBuilder()
                 .setAttempt(placement.getAttempt() + 1)
                 .setDestinationJurisdiction(destination)
-                .setDestinationHome(command.getDestinationHome())
+                .setDestinationHome(command.getPurge() ? placement.getHome() : command.getDestinationHome())
+                .setPurge(command.getPurge())
                 .setArrivalAttempt(
                         Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                 .setEpoch(placement.getEpoch())
@@ -318,7 +326,7 @@ final class PlacementCommands {
 
     private static boolean isSameMove(Move move, StartMove command) {
         return move.getDestinationJurisdiction().equals(command.getDestinationJurisdiction())
-                && move.getDestinationHome() == command.getDestinationHome();
+                && (move.getPurge() || move.getDestinationHome() == command.getDestinationHome());
     }
 
     private Response.Builder describeMove(OwnedCustomer customer, Move move) {

@@ -31,6 +31,8 @@ final class QuarantineCommands {
     static boolean acceptsRequest(Placement placement, Request request) {
         return !Requests.needsIntactRecords(request)
                 || request.hasReleaseCustomer()
+                || request.hasListHolds()
+                || Requests.editsHolds(request)
                 || (request.getScan().getAllowsGap()
                         && !Quarantine.getReasons(placement)
                                 .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));

@@ -12,6 +12,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementResult;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 
@@ -49,6 +50,11 @@ final class ReadExecutor {
             if (request.readsCustomerChanges()) {
                 responses.sendResponse(
                         responder, request.getCallId(), customerChanges.readChanges(request.toMessage()));
+            } else if (request.getCommandCase() == Request.CommandCase.LIST_HOLDS) {
+                responses.sendResponse(
+                        responder,
+                        request.getCallId(),
+                        Response.newBuilder().setHoldList(HoldCommands.readHolds(customer)));
             } else {
                 sendPlacement(customer.getPlacement(), request, responder);
             }

@@ -169,7 +169,7 @@ final class RestoreCommand {
 
         /** Returns whether the scan may continue. */
         boolean addRecord(StoredRecord record) {
-            if (record.getExpiresAtMillis() > watermarkMillis) {
+            if (record.getExpiresAtMillis() > watermarkMillis || record.getKey().equals(SystemKeys.HOLDS)) {
                 records.add(record);
                 keptBytes += record.getSerializedSize();
             }

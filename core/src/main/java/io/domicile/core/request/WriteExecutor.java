@@ -311,6 +311,7 @@ final class WriteExecutor {
             case PREPARE_RESTORE ->
                 QuarantineCommands.prepareRestore(
                         placements, customer.getPlacement(), command.getPrepareRestore(), change);
+            case PUT_HOLD, REMOVE_HOLD -> HoldCommands.editHolds(placements, customer, command, change);
             case REHOME -> placements.rehome(customer, command, change);
             case RESTORE_RECORDS -> restores.restorePart(customer, command.getRestoreRecords(), change);
             default -> placements.startMove(customer, command, change);

@@ -21,6 +21,7 @@ public enum Counter {
     REDIRECTS,
     RESIDENCE_FILTERS_SENT,
     RECORDS_EXPIRED,
+    CUSTOMERS_PURGED,
     FEED_EVENTS_SENT,
     /** The customers that a feed has visited because it starts with snapshots, or lags behind the recent changes. */
     FEED_CUSTOMERS_SCANNED,

@@ -46,7 +46,8 @@ public final class AuditExecutor {
             // A customer leaves only after its transactions are complete.
             page = LinkPage.newBuilder().setLacksLink(placement.getLost()).build();
         } else if (step.hasListLinks()) {
-            page = links.readPage(customer.getDigest(), customer.getHeader().getGeneration(), step.getListLinks());
+            page = links.readPage(
+                    customer.getDigest(), Moves.getArrivalGeneration(customer.getHeader()), step.getListLinks());
         } else if (step.hasFindLink()) {
             Work work = Works.getWork(customer.getHeader());
             boolean isPrepared = work.hasIntent()

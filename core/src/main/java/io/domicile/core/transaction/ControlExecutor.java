@@ -1,5 +1,6 @@
 package io.domicile.core.transaction;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
@@ -209,7 +210,7 @@ public final class ControlExecutor {
             // A recovery can lose a resolve whose decision is forgotten.
             LinkPage page = links.readPage(
                     customer.getDigest(),
-                    header.getGeneration(),
+                    Moves.getArrivalGeneration(customer.getHeader()),
                     Math.max(inquiry.getPrepareTime(), inquiry.getSearchedTime()));
             if (page == null) {
                 customer.requestNextStep();

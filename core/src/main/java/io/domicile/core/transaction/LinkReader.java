@@ -28,14 +28,15 @@ final class LinkReader {
 
     /** Returns the next links of {@code generation} after {@code afterTime}, or null if the call must be repeated. */
     @Nullable
-    LinkPage readPage(Digest digest, int generation, long afterTime) {
+    LinkPage readPage(Digest digest, int arrivalGeneration, long afterTime) {
         LinkPage.Builder page = LinkPage.newBuilder();
         int[] visitCount = {0};
         scan.getAfterKey().wrap(TransactionKeys.encodeLinkKey(afterTime));
         RecordStore.ScanStatus status = store.scanPrefix(digest.high(), digest.low(), scan, stored -> {
             TransactionLink link = stored.getValue().parseMessage(TransactionLink.parser());
             page.setNextAfterTime(TransactionKeys.decodeLinkKey(stored.getKey()));
-            if (link.getGeneration() == generation) {
+            // A purge raises the generation during a stay.
+            if (link.getGeneration() >= arrivalGeneration) {
                 if (!isFromEarlierIncarnation(link.getIncarnation())) {
                     return false;
                 }

@@ -29,6 +29,7 @@ public final class ChangeView {
     private int mutationsEndOffset;
     private boolean clear;
     private boolean scrubbed;
+    private boolean rewritesRecords;
     private boolean isCursorOpen;
 
     public static ChangeView copyOf(Change change) {
@@ -48,6 +49,7 @@ public final class ChangeView {
         committedPartEndOffset = 0;
         clear = false;
         scrubbed = false;
+        rewritesRecords = false;
         mutationsOffset = change.getEndOffset();
         mutationsEndOffset = mutationsOffset;
         while (reader.hasRemaining()) {
@@ -74,6 +76,7 @@ public final class ChangeView {
                 }
                 case (Change.LOST_CHANGE_COUNT_FIELD_NUMBER << 3) | VARINT -> lostChangeCount = reader.readVarint();
                 case (Change.SEQUENCE_OFFSET_FIELD_NUMBER << 3) | VARINT -> sequenceOffset = reader.readVarint();
+                case (Change.REWRITES_RECORDS_FIELD_NUMBER << 3) | VARINT -> rewritesRecords = reader.readBool();
                 default -> reader.skipField(tag);
             }
         }
@@ -114,6 +117,10 @@ public final class ChangeView {
 
     public boolean isClear() {
         return clear;
+    }
+
+    public boolean rewritesRecords() {
+        return rewritesRecords;
     }
 
     public boolean isScrubbed() {

@@ -12,6 +12,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
@@ -70,6 +71,8 @@ public final class RequestValidator {
             case REHOME ->
                 validateHome(Requests.normalizeRehome(request.toMessage()).getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
+            case PUT_HOLD -> validateHold(request.toMessage().getPutHold());
+            case REMOVE_HOLD -> validateHold(request.toMessage().getRemoveHold());
             case LIST_CUSTOMERS -> validateListing(request.toMessage());
             case READ_CHANGES -> validateFeedPosition(request.toMessage().getReadChanges());
             case READ_CUSTOMER_CHANGES ->
@@ -217,6 +220,14 @@ public final class RequestValidator {
                 ? reportInvalid(
                         "the time to live must be from 1 to " + Limits.MAX_TTL_SECONDS + " seconds, not " + ttlSeconds)
                 : null;
+    }
+
+    private static @Nullable Failure validateHold(LegalHold hold) {
+        int byteCount = hold.getNameBytes().size();
+        if (byteCount > Limits.MAX_HOLD_NAME_BYTES) {
+            return reportTooLarge("name of the hold", byteCount, Limits.MAX_HOLD_NAME_BYTES);
+        }
+        return byteCount == 0 ? reportInvalid("the name of the hold is empty") : null;
     }
 
     private static @Nullable Failure validateScan(ScanView scan) {

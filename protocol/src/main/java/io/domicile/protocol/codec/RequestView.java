@@ -364,6 +364,8 @@ public final class RequestView {
         return hasTransaction()
                 || (hasScan() && !scan.getReadsDuplicate())
                 || hasRestoreRecords()
+                || commandNumber == Request.PUT_HOLD_FIELD_NUMBER
+                || commandNumber == Request.REMOVE_HOLD_FIELD_NUMBER
                 || ((!idempotencyKey.isEmpty() || commandNumber == Request.READ_CHANGES_FIELD_NUMBER)
                         && Requests.needsResidence(toMessage()));
     }

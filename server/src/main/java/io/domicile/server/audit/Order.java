@@ -48,6 +48,7 @@ public record Order(
                         && request.getExpectedPlacementVersion() != 0
                         && request.getStartMove().getExpectedEpoch() != Limits.QUERY_EPOCH)
                 || request.hasAbortMove()
+                || Requests.editsHolds(request)
                 || request.hasReleaseCustomer()
                 || request.hasEraseDuplicate()
                 || request.hasRestoreRecords()
@@ -90,6 +91,10 @@ public record Order(
             return describeRelease(digest);
         } else if (request.hasEraseDuplicate()) {
             return describeDuplicateErasure(digest);
+        } else if (Requests.editsHolds(request)) {
+            return describeHoldEdit(digest, request.hasPutHold());
+        } else if (request.getStartMove().getPurge()) {
+            return describePurge(digest);
         } else if (request.hasAbortMove()) {
             return describeAbort(new MoveId(digest, request.getAbortMove().getAttempt()));
         } else if (request.getStartMove().getDestinationJurisdiction().isEmpty()) {
@@ -117,6 +122,15 @@ public record Order(
 
     public static Order describeRelease(Digest digest) {
         return new Order("release", digest.toString(), null, null, null, null, null, null, null, null);
+    }
+
+    public static Order describePurge(Digest digest) {
+        return new Order("purge", digest.toString(), null, null, null, null, null, null, null, null);
+    }
+
+    public static Order describeHoldEdit(Digest digest, boolean isPut) {
+        return new Order(
+                isPut ? "put_hold" : "remove_hold", digest.toString(), null, null, null, null, null, null, null, null);
     }
 
     public static Order describeDuplicateErasure(Digest digest) {

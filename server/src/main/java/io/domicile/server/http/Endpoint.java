@@ -33,6 +33,10 @@ enum Endpoint {
     ABORT_MOVE(POST, Paths.MOVE + "/abort"),
     RELEASE_CUSTOMER(POST, Paths.CUSTOMER + "/release"),
     ERASE_DUPLICATE(DELETE, Paths.CUSTOMER + "/duplicate"),
+    PURGE_CUSTOMER(POST, Paths.CUSTOMER + "/purge"),
+    LIST_HOLDS(GET, Paths.CUSTOMER + "/holds"),
+    PUT_HOLD(PUT, Paths.HOLD),
+    REMOVE_HOLD(DELETE, Paths.HOLD),
     OPEN_FEED(POST, "/v1/feeds"),
     READ_CHANGES(GET, "/v1/changes"),
     READ_CUSTOMER_CHANGES(GET, Paths.CUSTOMER + "/changes"),
@@ -57,6 +61,7 @@ enum Endpoint {
     private static final class Paths {
         static final String CUSTOMER = "/v1/customers/{id}";
         static final String RECORD = CUSTOMER + "/records/{name...}";
+        static final String HOLD = CUSTOMER + "/holds/{name}";
         static final String MOVE = CUSTOMER + "/moves/{name}";
     }
 
@@ -87,6 +92,7 @@ enum Endpoint {
                 || this == RUN_BATCH
                 || this == REHOME
                 || this == START_MOVE
+                || this == PUT_HOLD
                 || this == OPEN_FEED
                 || this == ADMINISTER;
     }
@@ -119,6 +125,10 @@ enum Endpoint {
                     ABORT_MOVE,
                     RELEASE_CUSTOMER,
                     ERASE_DUPLICATE,
+                    PURGE_CUSTOMER,
+                    LIST_HOLDS,
+                    PUT_HOLD,
+                    REMOVE_HOLD,
                     GET_STATUS,
                     ADMINISTER,
                     GET_CONSOLE -> Permission.OPERATE;
@@ -144,7 +154,7 @@ enum Endpoint {
             case READ_CHANGES -> List.of("cursor");
             case READ_CUSTOMER_CHANGES -> List.of("after_version");
             case LIST_CUSTOMERS -> List.of("cursor", "limit", "slice", "quarantined");
-            case ERASE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
+            case ERASE_CUSTOMER, PURGE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");
             default -> List.of();
         };
     }

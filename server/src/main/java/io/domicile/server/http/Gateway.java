@@ -15,6 +15,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.GetResult;
+import io.domicile.client.Hold;
 import io.domicile.client.Move;
 import io.domicile.client.Operation;
 import io.domicile.client.OperatorCalls;
@@ -32,6 +33,7 @@ import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
 import io.domicile.server.console.ConsoleSite;
 import io.domicile.server.json.CustomerPageJson;
+import io.domicile.server.json.HoldJson;
 import io.domicile.server.json.PartsJson;
 import io.domicile.server.json.PlacementJson;
 import io.domicile.server.json.RefusesNull;
@@ -147,6 +149,20 @@ final class Gateway implements RequestExecutor {
                                 Order.describeDuplicateErasure(computeDigest(head)),
                                 () -> client.eraseDuplicate(customerId))
                         .thenApply(_ -> createEmptyResponse(NO_CONTENT));
+            case PURGE_CUSTOMER ->
+                runOrder(
+                        caller,
+                        Order.describePurge(computeDigest(head)),
+                        () -> client.purgeCustomer(customerId, head.getPlacementOptions()));
+            case LIST_HOLDS ->
+                client.listHolds(customerId).thenApply(holds -> createJsonResponse(OK, HoldJson.ListJson.of(holds)));
+            case PUT_HOLD -> putHold(caller, head, body);
+            case REMOVE_HOLD ->
+                auditOrder(
+                                caller,
+                                Order.describeHoldEdit(computeDigest(head), /* isPut= */ false),
+                                () -> client.removeHold(customerId, head.getResourceName(), head.getOptions()))
+                        .thenApply(_ -> createEmptyResponse(NO_CONTENT));
             case GET_CONSOLE ->
                 console.findResource(head.getResourceName())
                         .orElseThrow(() -> new RouteException(List.of()))
@@ -172,6 +188,19 @@ final class Gateway implements RequestExecutor {
                         head.getOptions())
                 .thenApply(result ->
                         addEntityTag(createJsonResponse(OK, Map.of("version", result.version())), result.version()));
+    }
+
+    private CompletableFuture<FullHttpResponse> putHold(Identity caller, RequestHead head, byte[] body) {
+        Hold hold = new Hold(
+                head.getResourceName(),
+                body.length > 0
+                        && Boolean.TRUE.equals(StrictJson.parse(body, HoldJson.OptionsJson.class)
+                                .blocksMove()));
+        return auditOrder(
+                        caller,
+                        Order.describeHoldEdit(computeDigest(head), /* isPut= */ true),
+                        () -> client.putHold(head.getCustomerId(), hold, head.getOptions()))
+                .thenApply(_ -> createJsonResponse(OK, HoldJson.of(hold)));
     }
 
     private CompletableFuture<FullHttpResponse> scanRecords(RequestHead head) {

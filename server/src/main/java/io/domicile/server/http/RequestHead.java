@@ -53,7 +53,7 @@ final class RequestHead {
         RequestHeaders.checkSupport(headers);
         this.endpoint = endpoint;
         this.customerId = decodePathComponent("customer id", path.id());
-        this.resourceName = decodePathComponent("record key or move id", path.name());
+        this.resourceName = decodePathComponent("record key, move id or hold name", path.name());
         this.parameters = target.rawQuery().isEmpty() ? Map.of() : parseParameters(endpoint, target);
         this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead(), 0, parseFlag("keep_home"));
         this.preconditions = Preconditions.parse(endpoint, headers);

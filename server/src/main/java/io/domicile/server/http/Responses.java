@@ -123,7 +123,7 @@ final class Responses {
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case RECORD_NOT_FOUND, CUSTOMER_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case CUSTOMER_EXISTS, MOVE_IN_PROGRESS -> HttpResponseStatus.CONFLICT;
+            case CUSTOMER_EXISTS, MOVE_IN_PROGRESS, HOLD_ACTIVE -> HttpResponseStatus.CONFLICT;
             case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
             case RECORDS_DAMAGED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
             case IDEMPOTENCY_MISMATCH, WRITE_UNDONE -> HttpResponseStatus.UNPROCESSABLE_ENTITY;

@@ -29,6 +29,10 @@ public record ReceiptJson(
         finishedAt = Receipts.normalizeTime(finishedAt);
     }
 
+    public boolean describesPurge() {
+        return sourceJurisdiction.equals(destinationJurisdiction);
+    }
+
     /** Returns a clause that names the holders whose file system may have kept the erased bytes, if there are any. */
     public Optional<String> describeRemainingBytes() {
         List<String> nodes = holders.stream()

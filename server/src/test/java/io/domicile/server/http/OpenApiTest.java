@@ -15,6 +15,7 @@ import io.domicile.protocol.Permission;
 import io.domicile.server.json.BatchJson;
 import io.domicile.server.json.CustomerPageJson;
 import io.domicile.server.json.FeedEventJson;
+import io.domicile.server.json.HoldJson;
 import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.PartsJson;
 import io.domicile.server.json.PlacementJson;
@@ -151,6 +152,9 @@ class OpenApiTest {
                 Map.entry("FeedEvent", FeedEventJson.class),
                 Map.entry("FeedTransaction", FeedEvent.Transaction.class),
                 Map.entry("Mutation", FeedEventJson.MutationJson.class),
+                Map.entry("HoldOptions", HoldJson.OptionsJson.class),
+                Map.entry("Hold", HoldJson.class),
+                Map.entry("Holds", HoldJson.ListJson.class),
                 Map.entry("Move", MoveJson.class),
                 Map.entry("Receipt", ReceiptJson.class),
                 Map.entry("Holder", ReceiptJson.HolderJson.class),

@@ -12,8 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,18 +27,9 @@ class RetentionIT {
     @TempDir
     private Path directory;
 
-    @BeforeEach
-    void enableFeed() {
-        CLUSTER.runCommand("feed", "enable", "--region=eu-1").requireSuccess();
-    }
-
-    @AfterEach
-    void disableFeed() {
-        CLUSTER.runCommand("feed", "disable", "--region=eu-1").requireSuccess();
-    }
-
     @Test
     void deletesExpiredRecordsWithoutAReadAndFeedShowsIt() {
+        CLUSTER.runCommand("feed", "enable", "--region=eu-1").requireSuccess();
         app.createCustomer("eu:ttl");
         app.putRecord("eu:ttl", "permanent", "value");
         app.sendRequest("PUT", "eu:ttl/records/http?ttl_seconds=1", "--data", "value")
@@ -106,6 +96,83 @@ class RetentionIT {
                         "--data",
                         "{\"operations\": [{\"op\": \"delete\", \"key\": \"key\", \"ttl_seconds\": 1}]}")
                 .requireStatus(400);
+    }
+
+    @Test
+    void purgeErasesDeletedRecordFromNodesAndBackup() throws IOException {
+        Path receipt = directory.resolve("receipt.json");
+        String deleted = UUID.randomUUID().toString();
+        String kept = UUID.randomUUID().toString();
+        CLUSTER.runLocal("add-backup", "eu").requireSuccess();
+        app.createCustomer("eu:purged");
+        app.putRecord("eu:purged", "passport-" + deleted, deleted.repeat(2));
+        app.putRecord("eu:purged", "name", deleted.repeat(2));
+        CLUSTER.runCommand("backup", "create", "--region=eu-1").requireSuccess();
+        app.putRecord("eu:purged", "name", kept.repeat(2));
+        app.sendRequest("DELETE", "eu:purged/records/passport-" + deleted).requireStatus(204);
+        String backupDirectory = CLUSTER.readStatus().at("/backups/0/directory").asText();
+        assertThat(listFilesWith(deleted)).contains(backupDirectory, "eu-1-0", "eu-2-0");
+
+        CLUSTER.runCommand("customer", "purge", "eu:purged", "--yes", "--receipt", receipt.toString())
+                .requireSuccess();
+
+        assertThat(listFilesWith(deleted)).isEmpty();
+        assertThat(app.getRecord("eu:purged", "name")).isEqualTo(kept.repeat(2));
+        assertThat(ClusterExtension.MAPPER.readTree(receipt.toFile()).required("holders"))
+                .hasSize(4);
+        assertThat(CLUSTER.runCommand("receipt", "verify", receipt.toString())
+                        .requireSuccess()
+                        .stdout())
+                .contains("left no deleted or overwritten record in eu");
+        CLUSTER.runCommand("backup", "create", "--region=eu-1").requireSuccess();
+        assertThat(CLUSTER.runCommand("backup", "export", "eu:purged")
+                        .requireSuccess()
+                        .stdout())
+                .contains(kept);
+    }
+
+    @Test
+    void holdForbidsErasureAndPurgeAndMovesWithCustomer() throws IOException {
+        Curl eu = new Curl(CLUSTER, "eu-2", "operator");
+        Curl us = new Curl(CLUSTER, "us-1", "operator");
+        String name = UUID.randomUUID().toString();
+        app.createCustomer("eu:held");
+        eu.sendRequest("PUT", "eu:held/holds/" + name).requireStatus(200);
+        eu.sendRequest("PUT", "eu:held/holds/court", "--data", "{\"blocks_move\": true}")
+                .requireStatus(200);
+
+        assertThat(List.of(
+                        eu.sendRequest("DELETE", "eu:held"),
+                        eu.sendRequest("POST", "eu:held/purge"),
+                        eu.sendRequest("POST", "eu:held/moves", "--data", Curl.formatHome("us-1"))))
+                .allSatisfy(response ->
+                        assertThat(response.requireStatus(409).getField("code")).isEqualTo("hold_active"));
+        app.sendOnce("DELETE", "eu:held/holds/court").requireStatus(403);
+        eu.sendRequest("DELETE", "eu:held/holds/absent").requireStatus(404);
+        eu.sendRequest("PUT", "eu:held/holds/" + "n".repeat(129)).requireStatus(413);
+        assertThat(CLUSTER.runCommand("customer", "hold", "remove", "eu:held", "court")
+                        .requireSuccess()
+                        .stdout())
+                .isEqualToIgnoringNewLines(name);
+        eu.moveCustomer("eu:held", "us-1");
+
+        assertThat(listFilesWith(name)).contains("us-1-0").doesNotContain("eu-1-0", "eu-2-0", "eu-3-0");
+        assertThat(us.sendRequest("GET", "eu:held/holds")
+                        .parseBody()
+                        .at("/holds/0/name")
+                        .asText())
+                .isEqualTo(name);
+        us.sendRequest("DELETE", "eu:held").requireStatus(409);
+        try (DomicileClient operator = CLUSTER.openClient("us-2", "operator")) {
+            operator.asBlocking().removeHold("eu:held", name);
+        }
+        us.sendRequest("POST", "eu:held/purge").requireStatus(202);
+    }
+
+    private static String listFilesWith(String text) {
+        return CommandResult.runCommand(
+                        List.of("grep", "-rlFs", text, CLUSTER.getDirectory().toString()))
+                .stdout();
     }
 
     private Curl.Response sendPut(String customerId, String field) {

@@ -29,7 +29,6 @@ public final class SharedClusterOrderer implements ClassOrderer {
             ConcurrentExportIT.class,
             KeepHomeIT.class,
             RolesIT.class,
-            RetentionIT.class,
             DocumentationIT.class);
 
     @Override

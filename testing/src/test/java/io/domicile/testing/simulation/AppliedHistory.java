@@ -1,12 +1,14 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CommittedPart;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +78,19 @@ final class AppliedHistory {
                                 change.toMessage().getCommittedPart(),
                                 mutations,
                                 applyMutations(previous, mutations)));
+    }
+
+    /** The commit of a purge reaches the store as an import. It keeps the records, and breaks the journal. */
+    void observeHeader(Digest digest, CustomerHeader header) {
+        Move purge = Moves.find(header.getPlacement(), header.getGeneration());
+        if (purge != null && purge.getPurge() && purge.getDecisionSequence() == header.getSequence()) {
+            Map<ByteString, StoredRecord> records =
+                    getState(digest, header.getCommitTime()).records();
+            getStates(digest)
+                    .putIfAbsent(
+                            header.getCommitTime(),
+                            new State(header, true, 0, CommittedPart.getDefaultInstance(), List.of(), records));
+        }
     }
 
     /** Returns the customer's states by commit time. */

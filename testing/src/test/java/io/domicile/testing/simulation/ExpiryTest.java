@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -294,9 +293,7 @@ class ExpiryTest {
 
         /** The history checker knows no deadlines, so the call is not recorded. */
         private Response sendRequest(Request request) {
-            CompletableFuture<Response> response = new CompletableFuture<>();
-            script.cluster.listClients(jurisdiction).getFirst().submit(request, null, response::complete);
-            return script.await(response);
+            return script.await(script.startUnrecordedCall(jurisdiction, request));
         }
     }
 }

@@ -305,8 +305,12 @@ final class FaultScript {
 
     /** Sends a request through a client of {@code eu}, and leaves it out of the checked history. */
     CompletableFuture<Response> startUnrecordedCall(Request request) {
+        return startUnrecordedCall(EU, request);
+    }
+
+    CompletableFuture<Response> startUnrecordedCall(int jurisdiction, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        cluster.listClients(EU).getFirst().submit(request, null, response::complete);
+        cluster.listClients(jurisdiction).getFirst().submit(request, null, response::complete);
         return response;
     }
 

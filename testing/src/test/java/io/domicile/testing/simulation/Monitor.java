@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -58,6 +59,7 @@ final class Monitor {
     private final List<ResponseListener> responseListeners = new ArrayList<>();
     private final Map<Integer, AppliedHistory> historiesByJurisdiction = new HashMap<>();
     private final Set<Integer> jurisdictionsWithGaps = new HashSet<>();
+    private Optional<PurgeChecker> purges = Optional.empty();
 
     Monitor(Environment environment, List<Customer> customers) {
         this.environment = environment;
@@ -79,6 +81,12 @@ final class Monitor {
 
     void addMoveListener(PlacementTracker.MoveListener listener) {
         moveListeners.add(listener);
+    }
+
+    /** The call precedes the first change. */
+    void checkPurges() {
+        purges = Optional.of(new PurgeChecker(environment, this, devices));
+        addMoveListener(purges.get());
     }
 
     MembershipChecker createMembershipChecker(Cluster cluster) {
@@ -153,6 +161,7 @@ final class Monitor {
             checkOwnContents(machine, change);
         }
         recoveredHistory.observeLoggedChange(machine, change);
+        purges.ifPresent(checker -> checker.observeLoggedChange(change));
         gaps.observeLoggedChange(machine.jurisdiction, change);
     }
 
@@ -168,6 +177,8 @@ final class Monitor {
                     Invariant.ONE_HOME,
                     () -> shardName + " has " + residence + " for digest " + digest + ", which has no customer");
         } else if (!digest.isCatalog() && !unmarkedDigests.contains(digest)) {
+            Optional.ofNullable(historiesByJurisdiction.get(machine.jurisdiction))
+                    .ifPresent(history -> history.observeHeader(digest, header));
             recoveredHistory.observeHeader(machine, digest, header);
             quarantine.observeHeader(machine, digest, header);
             gaps.observeHeader(machine.jurisdiction, digest, header);

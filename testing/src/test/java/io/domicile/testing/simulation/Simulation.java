@@ -39,6 +39,7 @@ final class Simulation {
     private static final double DOUBLE_CORRUPTION_PROBABILITY = 0.25;
     private static final double FEED_PROBABILITY = 0.25;
     private static final List<Integer> FEED_RETENTIONS_SECONDS = List.of(1, Limits.DEFAULT_FEED_RETENTION_SECONDS);
+    private static final double PURGE_PROBABILITY = 0.2;
     private static final double TRANSFER_PROBABILITY = 0.5;
     private static final double RESTORE_PROBABILITY = 0.15;
     private static final int FEED_TIMEOUT_MILLIS = 60_000;
@@ -94,6 +95,9 @@ final class Simulation {
         Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         Workload workload = new Workload(cluster, recorder, customers);
         Optional<TransferWorkload> transfers = hasTransfers ? Optional.of(workload.addTransfers()) : Optional.empty();
+        if (Draws.drawChance(environment.createRandom("has purges"), PURGE_PROBABILITY)) {
+            workload.addPurges();
+        }
         FaultInjector faults = new FaultInjector(cluster);
         List<MembershipOperator> operators = faults.startOperators();
         LivenessChecker liveness = new LivenessChecker(cluster, recorder, workload, customers, operators);

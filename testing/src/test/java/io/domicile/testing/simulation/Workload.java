@@ -29,6 +29,7 @@ import java.util.function.Consumer;
  */
 final class Workload {
     private static final int MAX_RETRY_COUNT = 3;
+    private static final int MAX_PURGE_GAP_MILLIS = 2_000;
     private static final int MAX_POLL_MILLIS = 1_500;
 
     private final Cluster cluster;
@@ -39,6 +40,7 @@ final class Workload {
     private final SplittableRandom random;
     private final List<RequestGenerator> generators = new ArrayList<>();
     private TransferWorkload transfers;
+    private SplittableRandom purgeRandom;
     private int writeCount;
     private boolean stopped;
 
@@ -78,6 +80,9 @@ final class Workload {
         for (int count = 0; count < load.moveWorkerCount(); count++) {
             runMoveWorker(listIssuers());
         }
+        if (purgeRandom != null) {
+            runPurgeWorker();
+        }
     }
 
     void stop() {
@@ -91,6 +96,12 @@ final class Workload {
     TransferWorkload addTransfers() {
         transfers = new TransferWorkload(cluster, recorder, this);
         return transfers;
+    }
+
+    /** Adds purges. The call precedes {@link #start}. */
+    void addPurges() {
+        purgeRandom = cluster.environment.createRandom("purges");
+        cluster.monitor.checkPurges();
     }
 
     RequestGenerator getGenerator(Customer customer) {
@@ -179,6 +190,24 @@ final class Workload {
                     }
                 }
                 runMoveWorker(locations);
+            });
+        });
+    }
+
+    private void runPurgeWorker() {
+        scheduleAction(purgeRandom.nextInt(MAX_PURGE_GAP_MILLIS), () -> {
+            Customer customer = drawElement(purgeRandom, customers);
+            int jurisdiction = Math.max(0, cluster.monitor.getTracker(customer).getOwner());
+            Request purge = customer.createRequest()
+                    .setStartMove(StartMove.newBuilder()
+                            .setDestinationJurisdiction(Scenario.JURISDICTIONS.get(jurisdiction))
+                            .setPurge(true))
+                    .build();
+            makeCall(jurisdiction, customer, purge, call -> {
+                if (call.response().hasMove()) {
+                    watchMove(customer, call);
+                }
+                runPurgeWorker();
             });
         });
     }

@@ -1,0 +1,102 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.storage.DamagedCustomerException;
+
+/** Runs the {@link RecordRewrite}s of a shard in steps, and releases the held changes of each customer whose rewrite is complete. */
+public final class Rewriter {
+    private static final int MAX_BATCH_BYTES = 48 << 10;
+    private static final long POLL_MILLIS = 10;
+
+    private final LocalClock clock;
+    private final ShardHealth health;
+    private final LoopScheduler scheduler;
+    private final Partitions partitions;
+    private final Customers customers;
+    private final int batchBytes;
+    private final ProtoWriter batch = new ProtoWriter();
+
+    public Rewriter(
+            ShardSettings settings,
+            LocalClock clock,
+            ShardHealth health,
+            LoopScheduler scheduler,
+            Partitions partitions,
+            Customers customers) {
+        this.clock = clock;
+        this.health = health;
+        this.scheduler = scheduler;
+        this.partitions = partitions;
+        this.customers = customers;
+        batchBytes = Math.min(settings.chunkBytes(), MAX_BATCH_BYTES);
+    }
+
+    /** Returns whether the commit of a purge, which is the customer's next change, can be applied. Otherwise it starts the rewrite. */
+    public boolean prepareRewrite(Digest digest, int generation) {
+        RecordRewrite rewrite = customers.findRewrite(digest);
+        if (customers.isDamaged(digest)) {
+            return true;
+        } else if (rewrite == null) {
+            new Job(digest, customers.openRewrite(digest, generation)).task.wakeTask();
+        }
+        return rewrite != null && rewrite.isComplete();
+    }
+
+    private final class Job {
+        private final LoopScheduler.Task task = scheduler.createTask(WorkClass.REQUEST_BLOCKING, this::runStep);
+        private final RecordLoad load = new RecordLoad();
+        private final Digest digest;
+        private final RecordRewrite rewrite;
+
+        Job(Digest digest, RecordRewrite rewrite) {
+            this.digest = digest;
+            this.rewrite = rewrite;
+        }
+
+        private boolean runStep() {
+            if (!rewrite.isOpen()) {
+                return false;
+            }
+            try {
+                if (!customers.isDamaged(digest) && !copyBatch()) {
+                    task.wakeTaskAt(clock.getNowMillis() + POLL_MILLIS);
+                    return false;
+                }
+            } catch (DamagedCustomerException _) {
+                // The store has marked the customer.
+            } finally {
+                batch.clear();
+            }
+            if (!rewrite.isComplete() && !customers.isDamaged(digest)) {
+                return true;
+            }
+            Partition partition = partitions.find(digest);
+            if (partition != null) {
+                partition.wake();
+                partition.getApplier().applyHeldChanges(digest);
+            }
+            // The commit is no longer held if a marker has replaced it.
+            rewrite.close();
+            return false;
+        }
+
+        /** Returns false if it must wait. The first batch needs no disk space, so a full disk holds no small customer. */
+        private boolean copyBatch() {
+            boolean mustWait = rewrite.hasStarted()
+                    ? health.isCheckpointLagging() || !health.hasCapacity()
+                    : customers.hasImport(digest);
+            if (mustWait
+                    || !load.isReady(customers.getStore(), clock, () -> rewrite.tryScan(batchBytes), task::wakeTask)) {
+                return false;
+            }
+            rewrite.copyBatch(batch, batchBytes);
+            return true;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.domicile.core.request;
+
+import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.HoldList;
+import io.domicile.protocol.wire.LegalHold;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the commands on legal holds. Their names are a record, and the placement has what they forbid. */
+final class HoldCommands {
+    /** Stands for the holds that the placement has, if a restore or a recovery has lost their names. */
+    private static final String RECOVERED_NAME = "recovered";
+
+    private HoldCommands() {}
+
+    /** Returns the refusal of a move, an erasure or a purge, or null. A lost customer has no records to protect. */
+    static Response.@Nullable Builder checkHolds(Placement placement, StartMove command) {
+        boolean isMove =
+                !command.getPurge() && !command.getDestinationJurisdiction().isEmpty();
+        if (!Customers.isResident(placement) || !(isMove ? placement.getBlocksMove() : placement.getHasHolds())) {
+            return null;
+        }
+        String action = isMove ? "a move" : command.getPurge() ? "a purge" : "an erasure";
+        return Failures.create(
+                FailureCode.FAILURE_CODE_HOLD_ACTIVE,
+                "a legal hold forbids " + action + " of the customer; 'customer hold list' shows the holds");
+    }
+
+    static HoldList readHolds(OwnedCustomer customer) {
+        Placement placement = customer.getPlacement();
+        StoredRecord record = placement.getHasHolds() ? customer.getAppliedRecord(SystemKeys.HOLDS) : null;
+        HoldList list = record == null
+                ? HoldList.getDefaultInstance()
+                : Slice.copyOf(record.getValue()).parseMessage(HoldList.parser());
+        boolean isComplete = placement.getBlocksMove()
+                ? blocksMove(list.getHoldsList())
+                : !placement.getHasHolds() || list.getHoldsCount() > 0;
+        return isComplete
+                ? list
+                : list.toBuilder()
+                        .addHolds(
+                                LegalHold.newBuilder().setName(RECOVERED_NAME).setBlocksMove(placement.getBlocksMove()))
+                        .build();
+    }
+
+    /** Makes {@code change} put or remove a hold, unless the answer is a failure. Each edit changes the placement, so none is pending. */
+    static Response.Builder editHolds(
+            PlacementCommands placements, OwnedCustomer customer, Request request, Change.Builder change) {
+        LegalHold hold = request.hasPutHold() ? request.getPutHold() : request.getRemoveHold();
+        List<LegalHold> holds = new ArrayList<>(readHolds(customer).getHoldsList());
+        boolean wasPresent = holds.removeIf(other -> other.getName().equals(hold.getName()));
+        Move undecided = Moves.findUndecided(customer.getPlacement());
+        if (request.hasRemoveHold() && !wasPresent) {
+            return Failures.create(FailureCode.FAILURE_CODE_RECORD_NOT_FOUND, "the customer has no hold of this name");
+        } else if (request.hasPutHold() && holds.size() >= Limits.MAX_HOLDS) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_TOO_LARGE, "the customer already has " + Limits.MAX_HOLDS + " holds");
+        } else if (request.hasPutHold()) {
+            holds.add(hold);
+        }
+        Placement.Builder placement = customer.getPlacement().toBuilder()
+                .setHasHolds(!holds.isEmpty())
+                .setBlocksMove(blocksMove(holds));
+        change.addMutations(StoredRecord.newBuilder()
+                .setKey(SystemKeys.HOLDS)
+                .setVersion(change.getHeader().getVersion() + 1)
+                .setValue(HoldList.newBuilder().addAllHolds(holds).build().toByteString()));
+        change.getHeaderBuilder().setPlacement(placement);
+        if (undecided != null && (undecided.getPurge() ? placement.getHasHolds() : placement.getBlocksMove())) {
+            Moves.abort(change, placement.setEpoch(placement.getEpoch() + 1).build(), undecided);
+        }
+        return placements.describe(placement);
+    }
+
+    private static boolean blocksMove(List<LegalHold> holds) {
+        return holds.stream().anyMatch(LegalHold::getBlocksMove);
+    }
+}

@@ -1,0 +1,36 @@
+# Purges and legal holds
+
+## Problem
+
+A deleted passport was still in two logs after nine minutes, and only the erasure of a whole customer had a receipt. Nothing could block an erasure.
+
+## How a purge erases
+
+Only the chosen options were built.
+
+| Option | Judgment |
+|---|---|
+| A fence by sequence number, beside the generation | Entry filters, backlogs, copies in flight, held changes, the log's index and backups would each need a second rule. |
+| One clearing change with all live records | It limits a customer to the size of one change. |
+| Chunks through the log, as in a move | The store has one generation per customer, so the staged copy would displace the served one. |
+| A new generation, into which each replica copies its own records | Chosen. The log carries one header, and every mechanism of erasure applies unchanged. The customer waits during the copy. |
+
+The commit is a second change. With one change, a recovery could commit a discarded purge whose attempt a later departure has used, and that departure would
+raise no generation.
+
+Recovery reads a resident's generation as the attempt of its arrival. The placement therefore keeps the generation from before the first purge, and inventories omit
+purges. The result is the state after an aborted move, which recovery already handles. A receipt of a purge names its own jurisdiction as the destination, because an
+empty destination would make `region recover --receipts` erase the customer.
+
+## Stored results
+
+A transaction that reads and deletes a record keeps the value in its result for 24 hours. Dropping results would apply retries twice, and dropping all values would fail the
+retry of a payment. So a result records whether it has a get, and only those lose their response.
+
+## Holds
+
+| Where | Judgment |
+|---|---|
+| In the placement | Log entries keep their headers after an erasure, so a name would stay in the source of a move. |
+| In a record | A customer who is damaged on every replica could be erased under a hold. |
+| Names in a record, and two flags in the placement | Chosen |

@@ -1,0 +1,300 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.LegalHold;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
+import io.domicile.testing.simulation.PlantedBug.Edit;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Scripts of purges and legal holds. The seeds also purge, under all faults. */
+class PurgeAndHoldTest {
+    private static final String SECRET = "passport-4711";
+
+    enum Bug {
+        JOURNAL_KEPT(
+                PurgeAndHoldTest::purgeDeletedRecord,
+                new Edit("core.partition.RecordRewrite", "SystemKeys.findJournalTime(key) == 0", "true")),
+        READ_VALUE_KEPT(
+                PurgeAndHoldTest::purgeDeletedRecord,
+                new Edit("core.partition.RecordRewrite", "hasReadValue ? result", "false ? result")),
+        TIMER_DROPPED(
+                PurgeAndHoldTest::purgeDeletedRecord,
+                new Edit("core.partition.RecordRewrite", "if (record.getExpiresAtMillis() != 0)", "if (false)")),
+        HOLD_LEFT_BEHIND(
+                PurgeAndHoldTest::moveHeldCustomer,
+                new Edit("core.move.ChunkStager", ".setHasHolds(finalState.getHasHolds())", "")),
+        HELD_MOVE_CONTINUES(
+                PurgeAndHoldTest::holdMovingCustomer,
+                new Edit("core.request.HoldCommands", "if (undecided != null", "if (false"));
+
+        final transient Runnable script;
+        final transient Edit edit;
+
+        Bug(Runnable script, Edit edit) {
+            this.script = script;
+            this.edit = edit;
+        }
+    }
+
+    /** Runs the script of the bug with the given ordinal, and returns its failure. */
+    static final class Runner implements LongFunction<String> {
+        @Override
+        public String apply(long ordinal) {
+            try {
+                Bug.values()[(int) ordinal].script.run();
+                return "";
+            } catch (AssertionError failure) {
+                return failure.toString();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsPlantedBug(Bug bug, @TempDir Path workDirectory) throws IOException, ReflectiveOperationException {
+        assertThat(MutatedProduct.createRunner(Runner.class, List.of(bug.edit), workDirectory)
+                        .apply(bug.ordinal()))
+                .contains("[" + bug + "]");
+    }
+
+    @Test
+    void purgeErasesDeletedRecordAndKeepsTheRest() {
+        purgeDeletedRecord();
+    }
+
+    @Test
+    void holdMovesWithCustomer() {
+        moveHeldCustomer();
+    }
+
+    @Test
+    void blockingHoldAbortsMove() {
+        holdMovingCustomer();
+    }
+
+    @Test
+    void purgeWaitsForAbsentReplicaWhichThenCopiesTheCustomer() {
+        FaultScript.run(FaultScript.createSettings(1_000), script -> {
+            IntStream.range(0, 50).forEach(index -> script.write(EU, "key" + index, SECRET + "v".repeat(300)));
+            script.getNode(EU, 2).holdDown(/* losesPower= */ true);
+            IntStream.range(0, 50).forEach(index -> script.write(EU, "key" + index, index + "w".repeat(300)));
+
+            int attempt = startPurge(script);
+            script.runForMillis(5_000);
+            assertThat(script.getMove(EU, attempt).getWaitingForList())
+                    .containsExactly(script.getNode(EU, 2).machine.name);
+            script.getNode(EU, 2).release();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+
+            assertThat(isStored(script, SECRET)).isFalse();
+            script.waitUntilSettled();
+            script.call(EU, script.createRehome(2));
+            assertThat(script.read(EU, "key49")).startsWith("49w");
+        });
+    }
+
+    @Test
+    void damagedReplicaGetsThePurgedRecordsFromAPeer() {
+        FaultScript.run(script -> {
+            SimulatedShard shard = script.getNode(EU, 1).findShard(0);
+            script.write(EU, "key", "new");
+            script.runForMillis(100);
+            script.cutLinks((from, to) -> from == script.getNode(EU, 1).machine || to == script.getNode(EU, 1).machine);
+            shard.execute(() -> shard.store.markCustomerDamaged(script.customer.digest()));
+            int attempt = startPurge(script);
+            script.healLinks();
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+
+            script.waitUntilSettled();
+            script.call(EU, script.createRehome(1));
+            assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    private static void purgeDeletedRecord() {
+        Topology topology = FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), 900);
+        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
+            assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
+            Request payment = addKey(
+                    script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_ADD, "balance")
+                            .setAmount(7)),
+                    "pay");
+            Request.Builder deletion = addKey(script.createGet("read"), "delete").toBuilder();
+            deletion.getTransactionBuilder()
+                    .addOperations(script.createOperation(OperationType.OPERATION_TYPE_DELETE, "read"));
+            Operation.Builder token = script.createOperation(OperationType.OPERATION_TYPE_PUT, "token")
+                    .setTtlSeconds(10);
+            for (Request request : List.of(
+                    script.createPut("read", ("read-" + SECRET).repeat(2)),
+                    script.createPut("key", ("key-" + SECRET).repeat(2)),
+                    script.createPut("key", "new"),
+                    script.createTransaction(token),
+                    payment,
+                    deletion.build())) {
+                assertThat(sendRequest(script, EU, request).hasTransaction()).isTrue();
+            }
+            script.getNode(EU, 0).holdDown(/* losesPower= */ false);
+            script.getNode(EU, 0).release();
+            assertThat(isStored(script, "key-" + SECRET)).isTrue();
+
+            script.waitForMove(startPurge(script), MoveState.MOVE_STATE_DONE);
+
+            assertThat(isStored(script, "key-" + SECRET)).as("JOURNAL_KEPT").isFalse();
+            assertThat(isStored(script, "read-" + SECRET)).as("READ_VALUE_KEPT").isFalse();
+            assertThat(sendRequest(script, EU, payment)
+                            .getTransaction()
+                            .getResults(0)
+                            .getValue()
+                            .toStringUtf8())
+                    .isEqualTo("7");
+            assertThat(sendRequest(script, EU, script.createGet("key"))
+                            .getTransaction()
+                            .getResults(0)
+                            .getValue()
+                            .toStringUtf8())
+                    .isEqualTo("new");
+            sendRequest(script, EU, script.createPut("read", "later"));
+            assertThat(sendRequest(script, EU, deletion.build()).getFailure().getDetail())
+                    .contains("a purge has erased");
+            assertThat(sendRequest(script, EU, script.createGet("read"))
+                            .getTransaction()
+                            .getResults(0)
+                            .getVersion())
+                    .isPositive();
+            script.runForMillis(12_000);
+            assertThat(script.sumCounters(EU, "records_expired"))
+                    .as("TIMER_DROPPED")
+                    .isEqualTo(1);
+        });
+    }
+
+    private static void moveHeldCustomer() {
+        FaultScript.run(script -> {
+            LegalHold hold = createHold(script).build();
+            assertThat(sendRequest(
+                                    script,
+                                    EU,
+                                    script.customer
+                                            .createRequest()
+                                            .setPutHold(hold)
+                                            .build())
+                            .hasPlacement())
+                    .isTrue();
+            Request erasure = script.customer
+                    .createRequest()
+                    .setStartMove(StartMove.getDefaultInstance())
+                    .build();
+            assertThat(sendRequest(script, EU, erasure).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
+
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            for (Request request : List.of(erasure, createPurge(script, US))) {
+                assertThat(sendRequest(script, US, request).getFailure().getCode())
+                        .as("HOLD_LEFT_BEHIND")
+                        .isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
+            }
+            Request listing = script.customer
+                    .createRequest()
+                    .setListHolds(Empty.getDefaultInstance())
+                    .build();
+            assertThat(sendRequest(script, US, listing).getHoldList().getHoldsList())
+                    .containsExactly(hold);
+            assertThat(sendRequest(
+                                    script,
+                                    US,
+                                    script.customer
+                                            .createRequest()
+                                            .setRemoveHold(hold)
+                                            .build())
+                            .hasPlacement())
+                    .isTrue();
+            assertThat(script.call(US, erasure).hasMove()).isTrue();
+        });
+    }
+
+    private static void holdMovingCustomer() {
+        FaultScript.run(script -> {
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            int attempt = script.startMove(EU, US);
+
+            sendRequest(
+                    script,
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setPutHold(createHold(script).setBlocksMove(true))
+                            .build());
+
+            assertThat(script.getMove(EU, attempt).getState())
+                    .as("HELD_MOVE_CONTINUES")
+                    .isEqualTo(MoveState.MOVE_STATE_ABORTING);
+            script.healLinks();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+            Request move = script.customer
+                    .createRequest()
+                    .setStartMove(StartMove.newBuilder().setDestinationJurisdiction("us"))
+                    .build();
+            assertThat(sendRequest(script, EU, move).getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
+        });
+    }
+
+    /** The name carries the customer's marker, so that the residency checks see it. */
+    private static LegalHold.Builder createHold(FaultScript script) {
+        return LegalHold.newBuilder().setName("case" + Markers.createContentsMarker(script.customer.index()));
+    }
+
+    private static Request createPurge(FaultScript script, int jurisdiction) {
+        return script.customer
+                .createRequest()
+                .setStartMove(StartMove.newBuilder()
+                        .setDestinationJurisdiction(Scenario.JURISDICTIONS.get(jurisdiction))
+                        .setPurge(true))
+                .build();
+    }
+
+    private static int startPurge(FaultScript script) {
+        return MoveId.parse(script.call(EU, createPurge(script, EU)).getMove().getMoveId())
+                .attempt();
+    }
+
+    private static Request addKey(Request request, String idempotencyKey) {
+        return request.toBuilder()
+                .setIdempotencyKey(ByteString.copyFromUtf8(idempotencyKey))
+                .build();
+    }
+
+    private static boolean isStored(FaultScript script, String text) {
+        return script.cluster.nodes.stream()
+                .anyMatch(node -> node.getDevice().disk.containsBytes(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static Response sendRequest(FaultScript script, int jurisdiction, Request request) {
+        return script.await(script.startUnrecordedCall(jurisdiction, request));
+    }
+}
