@@ -1,6 +1,5 @@
 package io.domicile.core.feed;
 
-import io.domicile.protocol.wire.Entry;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;

@@ -3,6 +3,7 @@ package io.domicile.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Timers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Limits;
@@ -131,7 +132,7 @@ class StreamTest {
     void batchHoldsOnlyWholeMutationsWithinTheLimits() {
         StoredRecord.Builder record = StoredRecord.newBuilder().setKey(ByteString.copyFromUtf8("key"));
         Change change = Change.newBuilder().addMutations(record).build();
-        record.setKey(ByteString.copyFrom(new byte[Limits.MAX_KEY_BYTES + 1]));
+        record.setKey(ByteString.copyFrom(new byte[Limits.MAX_KEY_BYTES + Timers.RECORD_KEY_OFFSET + 1]));
 
         assertThat(isValidBatch(change.toByteString())).isTrue();
         assertThat(isValidBatch(change.toByteString().substring(0, 4))).isFalse();

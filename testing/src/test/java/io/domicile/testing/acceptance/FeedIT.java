@@ -201,7 +201,8 @@ class FeedIT {
         JsonNode report = ClusterExtension.MAPPER.readTree(result.stdout());
 
         assertThat(report.path("violation_count").asInt(-1)).as("%s", result).isZero();
-        assertThat(report.required("notes").toString()).containsPattern("The feeds had [0-9]{4} changes");
+        // The payments of moving customers, whose number grows with the cores, add to those of the rate.
+        assertThat(report.required("notes").toString()).containsPattern("The feeds had [0-9]{4,} changes");
     }
 
     private static CommandResult runFeed(String... arguments) {

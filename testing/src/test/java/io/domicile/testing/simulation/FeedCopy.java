@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
@@ -160,7 +161,10 @@ final class FeedCopy {
                         || !Customers.isServed(state.header().getPlacement())
                         || state.header().getWatermarkMillis() + state.retentionSeconds() * 1_000L <= watermarkMillis);
         environment.addCount("feed_breaks", 1);
-        return hasBreak;
+        // A feed that starts during a quarantine has had no event for it.
+        return hasBreak
+                || Quarantine.isQuarantined(
+                        history.getState(customer.digest(), eventTime).header().getPlacement());
     }
 
     private Collection<AppliedHistory.State> listStatesUpTo(long time) {
