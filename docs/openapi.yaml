@@ -559,7 +559,7 @@ paths:
       x-role: operator
       responses:
         "200":
-          description: What `status --output json` prints for this jurisdiction.
+          description: What `status --output json` prints for this jurisdiction. Each node that has answered also has its release, supported_level and active_level.
           content:
             application/json:
               schema:

@@ -58,6 +58,9 @@ class FeatureLevelTest extends ClusterFixture {
         Files.move(cluster.getFile(NODE), cluster.getFile("lost"));
         nodes.startNode(NODE);
         waitUntilHealthy();
+        assertThat(parseBody(200, nodes.sendRequest("eu-operator", "GET", "/v1/status", ""))
+                        .findValuesAsText("supported_level"))
+                .containsExactly("1", "1", "1");
         assertThat(readFeatures(NODE).required())
                 .as("on an empty disk with the first topology file")
                 .isEqualTo(LEVEL_1);

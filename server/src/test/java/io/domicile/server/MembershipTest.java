@@ -11,6 +11,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ScanQuery;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.pki.CertificateAuthority;
@@ -80,6 +81,23 @@ class MembershipTest extends ClusterFixture {
         nodes.startNode("eu-3-0");
 
         nodes.pollUntil("eu-app@" + NEW_NODE, "/readyz", response -> response.statusCode() == 200);
+    }
+
+    @Test
+    void aNodeWithAnOutdatedTopologyFileStopsAndThenListensAtItsNewAddress() throws IOException, InterruptedException {
+        nodes.startJurisdictions("eu");
+        nodes.stopNode("eu-3-0");
+        AddressOverride moved = nodes.reserveAddress("eu-3-0");
+        NodeAddress address = new NodeAddress("eu-3-0", HOST, moved.port(), moved.borderPort(), moved.httpPort());
+        editMap(
+                new Catalog(new ClientCatalogStore(nodes.openClient("eu-1-0"))),
+                topology -> MapEdits.setAddress(topology, address));
+
+        assertThatThrownBy(nodes.startNode("eu-3-0")::awaitTermination)
+                .hasMessageContaining("the map now has this node at " + HOST + " (ports " + moved.port());
+        nodes.startNode("eu-3-0");
+
+        nodes.pollUntil("eu-app@eu-3-0", "/readyz", response -> response.statusCode() == 200);
     }
 
     @Test

@@ -67,10 +67,9 @@ public record JurisdictionInstaller(
     private void writeFiles(Topology present, ClusterDirectory directory) throws IOException {
         Topology.Jurisdiction added = directory.topology().jurisdictions().getLast();
         ClusterProvisioner provisioner = new ClusterProvisioner(directory, memoryMib, logFile);
-        for (String name : present.listJurisdictionNames()) {
-            // The new nodes need the secret, and the certificate of every authority.
-            provisioner.requireAuthority(name);
-        }
+        // The new nodes need the secret and every authority's certificate, so a missing one must fail before any write.
+        present.listJurisdictionNames().forEach(directory::readTrustedAuthorities);
+        Files.readString(directory.getSecretFile());
         for (Topology.Node node : added.listMembers()) {
             Path file = directory.getNodeDirectory(node).resolve(ClusterDirectory.TOPOLOGY_FILE);
             requireArgument(

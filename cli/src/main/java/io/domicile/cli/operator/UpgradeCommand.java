@@ -66,8 +66,8 @@ public final class UpgradeCommand {
                 return "Feature level " + activeLevel + " is active. There is nothing to finalize.";
             }
             return (requiredLevel < supportedLevel
-                            ? "Nodes can still be rolled back. "
-                            : "Nodes can no longer be rolled back. ")
+                            ? "Any release that supports level " + requiredLevel + " can still run. "
+                            : "No release below level " + requiredLevel + " can run again. ")
                     + (obstacles.isEmpty()
                             ? "'upgrade finalize' activates level " + supportedLevel + "."
                             : "Level " + supportedLevel + " cannot be finalized:");

@@ -9,7 +9,9 @@ import io.netty.util.NetUtil;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the shards of one node report.
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
  * @param draining the operator has ordered the node's replicas to move away
  * @param replicaCount the partitions in which the node votes
  * @param leaderCount the groups that the node leads
+ * @param release like the two feature levels, it is null if the node has not answered
  */
 public record NodeHealth(
         String name,
@@ -33,7 +36,10 @@ public record NodeHealth(
         int unrepairableCustomerCount,
         boolean draining,
         int replicaCount,
-        int leaderCount) {
+        int leaderCount,
+        @Nullable String release,
+        @Nullable Integer supportedLevel,
+        @Nullable Integer activeLevel) {
     private static final String UP = "up";
     private static final String SLOW = "slow";
     private static final String UNREACHABLE = "unreachable";
@@ -59,6 +65,7 @@ public record NodeHealth(
         } else {
             state = shards.stream().anyMatch(ShardStatus::getSlow) ? SLOW : UP;
         }
+        Optional<ShardStatus> first = shards.stream().findFirst();
         return new NodeHealth(
                 node.name(),
                 location.jurisdiction().name(),
@@ -72,7 +79,11 @@ public record NodeHealth(
                         .sum(),
                 node.state() == Topology.NodeState.DRAINING,
                 countVotingPartitions(topology, location, node, reports),
-                (int) groups.stream().filter(GroupStatus::getLeading).count());
+                (int) groups.stream().filter(GroupStatus::getLeading).count(),
+                first.map(ShardStatus::getRelease).orElse(null),
+                first.map(shard -> shard.getFeatures().getSupported().getLevel())
+                        .orElse(null),
+                first.map(shard -> shard.getFeatures().getActive().getLevel()).orElse(null));
     }
 
     /** The map lags behind a change of voters, so it counts only for the partitions of which no leader has answered. */
