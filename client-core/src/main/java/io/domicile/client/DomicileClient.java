@@ -331,7 +331,7 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     /**
-     * Starts moving a customer to a region of another jurisdiction. Needs role admin. Repeating the call returns the
+     * Starts moving a customer to a region of another jurisdiction. Needs role operator. Repeating the call returns the
      * same move, until that is aborted or the customer has left its destination.
      */
     public CompletableFuture<Move> startMove(String customerId, String home) {
@@ -356,7 +356,7 @@ public final class DomicileClient implements AutoCloseable {
         });
     }
 
-    /** Starts erasing a customer for good: a move without a destination. Needs role admin. */
+    /** Starts erasing a customer for good: a move without a destination. Needs role operator. */
     public CompletableFuture<Move> eraseCustomer(String customerId) {
         return eraseCustomer(customerId, PlacementOptions.DEFAULT);
     }
@@ -474,7 +474,7 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Ends the quarantine of a customer, who is then served with the records that this jurisdiction has. It fails with {@code
-     * condition_failed} if there is no quarantine, or its reason needs a restore. It also takes a digest. Needs role admin.
+     * condition_failed} if there is no quarantine, or its reason needs a restore. It also takes a digest. Needs role operator.
      */
     public CompletableFuture<Placement> releaseCustomer(String customerId) {
         return sendQuarantineCommand(customerId, Request.newBuilder().setReleaseCustomer(Empty.getDefaultInstance()));
@@ -482,7 +482,7 @@ public final class DomicileClient implements AutoCloseable {
 
     /**
      * Erases the records that this jurisdiction has quarantined as {@code duplicate_id}, or fails with {@code condition_failed}.
-     * The customer stays at its home abroad. It also takes a digest. Needs role admin.
+     * The customer stays at its home abroad. It also takes a digest. Needs role operator.
      */
     public CompletableFuture<Void> eraseDuplicate(String customerId) {
         return sendQuarantineCommand(customerId, Request.newBuilder().setEraseDuplicate(Empty.getDefaultInstance()))
@@ -494,7 +494,7 @@ public final class DomicileClient implements AutoCloseable {
                 () -> encoder.encodeCommand(customerId, command, RequestOptions.DEFAULT), decoder::decodePlacement);
     }
 
-    /** Returns the status of a move whose source is this jurisdiction. Needs role admin. */
+    /** Returns the status of a move whose source is this jurisdiction. Needs role operator. */
     public CompletableFuture<Move> getMove(String moveId) {
         return getMove(moveId, RequestOptions.DEFAULT);
     }
@@ -510,7 +510,7 @@ public final class DomicileClient implements AutoCloseable {
         });
     }
 
-    /** Aborts a move that has not been committed yet. Needs role admin. */
+    /** Aborts a move that has not been committed yet. Needs role operator. */
     public CompletableFuture<Move> abortMove(String moveId) {
         return sendMoveRequest(() -> {
             MoveId id = parseMoveId(moveId);
@@ -520,7 +520,7 @@ public final class DomicileClient implements AutoCloseable {
         });
     }
 
-    /** Returns a report for every shard of every node of this jurisdiction, reachable or not. Needs role admin. */
+    /** Returns a report for every shard of every node of this jurisdiction, reachable or not. Needs role operator. */
     public CompletableFuture<List<ShardReport>> getShardReports() {
         return getShardReports(ShardStatusQuery.getDefaultInstance());
     }
@@ -530,7 +530,7 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     /**
-     * Attests to every shard that a disk is destroyed, so that moves stop waiting for it. Needs role admin. Repeat the
+     * Attests to every shard that a disk is destroyed, so that moves stop waiting for it. Needs role operator. Repeat the
      * call until no report lists the disk as a holder that is not retired.
      */
     public CompletableFuture<List<ShardReport>> retireDisk(int nodeId, long diskId) {

@@ -36,7 +36,7 @@ public final class ConsoleCommand implements Callable<Integer> {
         try (Router router = connection.connect(Role.ADMIN);
                 ConsoleViewer viewer = new ConsoleViewer(router, port)) {
             if (connection.findDirectory().isEmpty()) {
-                // Fails with permission_denied if --cert lacks role admin.
+                // Fails with permission_denied if --cert lacks role operator.
                 router.getAdminClient(router.listJurisdictions().getFirst()).fetchStatus();
             }
             console.printResult(Map.of("url", viewer.getUrl()), viewer::getUrl);

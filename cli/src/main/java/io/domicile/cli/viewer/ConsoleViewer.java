@@ -31,7 +31,7 @@ public final class ConsoleViewer implements AutoCloseable {
     private final HttpServer server;
     private final String pathPrefix;
 
-    /** Listens on {@code port}, or on a free port if it is 0. {@code router} needs role admin. */
+    /** Listens on {@code port}, or on a free port if it is 0. {@code router} needs role operator. */
     public ConsoleViewer(Router router, int port) throws IOException {
         byte[] token = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(token);

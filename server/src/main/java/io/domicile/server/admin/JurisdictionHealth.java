@@ -59,7 +59,7 @@ public record JurisdictionHealth(
     /** The status of one replica of a group that is neither recovering nor reconciling. */
     private record Member(int nodeId, int region, GroupStatus group) {}
 
-    /** Asks every shard of the client's jurisdiction. The client needs role admin. */
+    /** Asks every shard of the client's jurisdiction. The client needs role operator. */
     public static CompletableFuture<JurisdictionHealth> fetch(DomicileClient client) {
         return fetchWithConfirmation(() -> client.getShardReports()
                 .thenApply(reports -> create(client.getTopology(), client.getJurisdiction(), reports)));

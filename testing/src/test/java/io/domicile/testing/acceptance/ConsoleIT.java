@@ -68,7 +68,7 @@ class ConsoleIT {
                         .containsIgnoringCase("Content-Security-Policy: default-src 'none'");
                 assertThat(fetchFromNode(name, "eu-2", "app"))
                         .startsWith("HTTP/1.1 403")
-                        .contains("cert issue --role admin");
+                        .contains("cert issue --role operator");
                 assertThat(fetchFromNode(name, "us-1", "admin")).isEmpty();
                 assertThat(fetchResponse(nodeUrl + name, "--cacert", getCaFile()))
                         .isEmpty();
