@@ -260,6 +260,7 @@ public final class DomicileServer implements AutoCloseable {
         LOG.info("Opening {} shards of {}", setup.topology.shardCount(), setup.config.dataDirectory());
         if (directory.isUntrusted()) {
             LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
+            WarmUpThread.prepareRebuild();
         }
         if (!setup.volume.getOverwritesInPlace()) {
             LOG.warn(

@@ -16,12 +16,56 @@ import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.IndexEntry;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a partition's customers for the merge of a peer whose disk is a holder. */
 final class ListResponder {
     private record ListingKey(RemoteReplica peer, Digest firstDigest) {}
 
-    private record Listing(long session, ListRequest request, ListReply.Builder reply, IndexPage page) {}
+    /** A reply that is being built: its page is read, and then encoded, in slices. */
+    private static final class Listing {
+        private static final int SLICE_ENTRY_COUNT = 1_024;
+
+        final long session;
+        final ListReply.Builder reply;
+        private final ListRequest request;
+        private final IndexPage page;
+
+        /** Null while the page is being read, and empty if all its entries are listed. */
+        private @Nullable LongList hashes;
+
+        private int visitedCount;
+
+        Listing(long session, ListRequest request, ListReply.Builder reply, IndexPage page) {
+            this.session = session;
+            this.request = request;
+            this.reply = reply;
+            this.page = page;
+        }
+
+        /** Returns whether the reply is complete. */
+        boolean addSlice() {
+            if (hashes == null) {
+                if (page.readSlice()) {
+                    return false;
+                }
+                int bucketCount = page.coversRange() ? request.getBucketHashesCount() : 0;
+                hashes = bucketCount == 0 ? LongList.of() : page.computeBucketHashes(bucketCount);
+                reply.setHasMore(!page.coversRange());
+            }
+            List<IndexEntry> entries = page.getEntries();
+            int endIndex = Math.min(entries.size(), visitedCount + SLICE_ENTRY_COUNT);
+            for (IndexEntry entry : entries.subList(visitedCount, endIndex)) {
+                int bucket = hashes.isEmpty() ? 0 : IndexPage.getBucket(entry, hashes.size());
+                if (hashes.isEmpty() || hashes.getLong(bucket) != request.getBucketHashes(bucket)) {
+                    ListedCustomers.addEntry(reply, entry);
+                }
+            }
+            visitedCount = endIndex;
+            return visitedCount == entries.size();
+        }
+    }
 
     private final LocalShard localShard;
     private final ShardSettings settings;
@@ -79,25 +123,13 @@ final class ListResponder {
 
     private boolean runStep() {
         var oldest = listings.firstEntry();
-        if (oldest != null && !oldest.getValue().page.readSlice()) {
+        if (oldest != null && oldest.getValue().addSlice()) {
             RemoteReplica peer = oldest.getKey().peer();
             listings.remove(oldest.getKey());
             if (peer.getSession() == oldest.getValue().session) {
-                peer.sendBulk(PeerMessage.newBuilder().setListReply(completeReply(oldest.getValue())));
+                peer.sendBulk(PeerMessage.newBuilder().setListReply(oldest.getValue().reply));
             }
         }
         return !listings.isEmpty();
-    }
-
-    private static ListReply.Builder completeReply(Listing listing) {
-        int bucketCount = listing.page.coversRange() ? listing.request.getBucketHashesCount() : 0;
-        LongList hashes = bucketCount == 0 ? LongList.of() : listing.page.computeBucketHashes(bucketCount);
-        for (IndexEntry entry : listing.page.getEntries()) {
-            int bucket = bucketCount == 0 ? 0 : IndexPage.getBucket(entry, bucketCount);
-            if (bucketCount == 0 || hashes.getLong(bucket) != listing.request.getBucketHashes(bucket)) {
-                ListedCustomers.addEntry(listing.reply, entry);
-            }
-        }
-        return listing.reply.setHasMore(!listing.page.coversRange());
     }
 }

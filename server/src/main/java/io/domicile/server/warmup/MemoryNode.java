@@ -49,8 +49,12 @@ final class MemoryNode implements Network, AutoCloseable {
     private final Shard shard;
     private boolean isIsolated;
 
-    /** {@code nodes} lists the nodes of {@code topology} by id, from the first cycle on. */
-    MemoryNode(Topology topology, int nodeId, List<MemoryNode> nodes, Clock clock) {
+    /**
+     * {@code nodes} lists the nodes of {@code topology} by id, from the first cycle on.
+     *
+     * @param replacesDisk the node has had another disk, so it is rebuilt from its peers
+     */
+    MemoryNode(Topology topology, int nodeId, List<MemoryNode> nodes, Clock clock, boolean replacesDisk) {
         this.nodeId = nodeId;
         this.nodes = nodes;
         Scheduler scheduler = new Scheduler(new DeviceSchedule(clock::getMonotonicNanos));
@@ -59,12 +63,13 @@ final class MemoryNode implements Network, AutoCloseable {
         SegmentedLog.format(logDisk, createLogSettings());
         log = SegmentedLog.open(logDisk, createLogSettings(), scheduler);
         store = SegmentStore.open(storeDisk, createStoreSettings(), scheduler);
+        long diskId = Long.MAX_VALUE - nodeId - (replacesDisk ? Topology.REGION_COUNT : 0);
         shard = new Shard(
-                new ShardIdentity(topology, nodeId, 0, Long.MAX_VALUE - nodeId, false, List.of()),
+                new ShardIdentity(topology, nodeId, 0, diskId, replacesDisk, List.of()),
                 createShardSettings(),
                 new Host(
                         clock,
-                        new SplittableRandom(nodeId),
+                        new SplittableRandom(diskId),
                         this,
                         log,
                         store,
@@ -173,7 +178,7 @@ final class MemoryNode implements Network, AutoCloseable {
                 CACHE_BYTES);
     }
 
-    /** The warm-up erases no customer and loses no disk. */
+    /** The warm-up erases no customer and rolls back no disk. */
     private static final class UnusedServices implements Signer, DiskListener {
         @Override
         public Signed sign(ByteString body) {

@@ -11,12 +11,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Serves synthetic requests on three shards in memory, through takeovers and failbacks. A follower never runs the request
+ * Serves synthetic requests on three shards in memory, through takeovers, failbacks and a rebuild. A follower never runs the request
  * path, so the first real requests of a restarted node would otherwise run in the interpreter.
  */
 public final class WarmUp implements AutoCloseable {
     /** A round has one takeover and one failback. */
     static final int CYCLES_PER_ROUND = 1_500;
+
+    /** By then the logs are truncated, so an empty replica must merge. */
+    private static final int DISK_LOSS_CYCLE = 700;
+
+    private static final int REBUILD_END_CYCLE = 950;
 
     private static final int OUTAGE_START_CYCLE = 550;
     private static final int OUTAGE_END_CYCLE = 850;
@@ -32,6 +37,7 @@ public final class WarmUp implements AutoCloseable {
     private final List<List<RequestView>> batches = new ArrayList<>();
     private final Clock clock = new CycleClock();
     private final SyntheticTraffic traffic = new SyntheticTraffic(NAME, clock);
+    private final Topology topology;
     private long cycleCount;
 
     WarmUp() {
@@ -39,18 +45,33 @@ public final class WarmUp implements AutoCloseable {
                 .mapToObj(id -> new Topology.Region(
                         NAME + "-" + id, List.of(new Topology.Node(id, NAME + "-node-" + id, "", 0, 0, 0))))
                 .toList();
-        Topology topology =
+        topology =
                 new Topology(NAME, PARTITION_COUNT, 1, List.of(new Topology.Jurisdiction(NAME, regions)), List.of());
         for (int id = 0; id < Topology.REGION_COUNT; id++) {
-            nodes.add(new MemoryNode(topology, id, nodes, clock));
+            nodes.add(new MemoryNode(topology, id, nodes, clock, /* replacesDisk= */ false));
             batches.add(new ArrayList<>());
         }
     }
 
     void runCycle() {
-        boolean isTickDue = cycleCount * CYCLE_MILLIS % Shard.TICK_MILLIS == 0;
         long roundCycle = cycleCount % CYCLES_PER_ROUND;
         nodes.getFirst().setIsolated(roundCycle >= OUTAGE_START_CYCLE && roundCycle < OUTAGE_END_CYCLE);
+        serveRequests();
+    }
+
+    /** Rebuilds the last node from its peers, in place of all cycles. */
+    void runRebuild() {
+        while (cycleCount < REBUILD_END_CYCLE) {
+            if (cycleCount == DISK_LOSS_CYCLE) {
+                nodes.removeLast().close();
+                nodes.add(new MemoryNode(topology, nodes.size(), nodes, clock, /* replacesDisk= */ true));
+            }
+            serveRequests();
+        }
+    }
+
+    private void serveRequests() {
+        boolean isTickDue = cycleCount * CYCLE_MILLIS % Shard.TICK_MILLIS == 0;
         for (long count = cycleCount++ % MAX_REQUESTS_PER_CYCLE; count > 0; count--) {
             traffic.addRequest(batches);
         }

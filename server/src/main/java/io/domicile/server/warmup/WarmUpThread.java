@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -53,14 +54,38 @@ public final class WarmUpThread {
 
     /**
      * Starts a short run in a process that already serves. The compiler omits the branches that have never run, so the
-     * first real takeover would otherwise discard the code of the request path.
+     * first real takeover would otherwise discard the code of the request path, and the first rebuild of a peer would link its
+     * code on the loop.
      */
     public static void startProfiling() {
         if (hasSpareResources()) {
             Thread.ofPlatform()
                     .name(THREAD_NAME)
                     .daemon()
-                    .start(() -> new WarmUpThread().runUntilCompiled(PROFILING_ROUND_COUNT));
+                    .start(() -> {
+                        new WarmUpThread().runUntilCompiled(PROFILING_ROUND_COUNT);
+                        runRebuild();
+                    });
+        }
+    }
+
+    /**
+     * Runs a rebuild in memory, and waits for it. The first steps of a real one would otherwise link and interpret their
+     * code, and stop a shard's loop for tens of milliseconds each.
+     */
+    public static void prepareRebuild() {
+        if (hasSpareResources()) {
+            CompletableFuture.runAsync(
+                            WarmUpThread::runRebuild, Thread.ofPlatform().name(THREAD_NAME).daemon()::start)
+                    .join();
+        }
+    }
+
+    private static void runRebuild() {
+        try (WarmUp warmUp = new WarmUp()) {
+            warmUp.runRebuild();
+        } catch (RuntimeException e) {
+            LOG.warn("The warm-up failed, so the first steps of the rebuild may be slow", e);
         }
     }
 

@@ -60,6 +60,17 @@ class WarmUpTest {
         }
     }
 
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void rebuildsANodeThatHasLostItsDisk() {
+        try (WarmUp warmUp = new WarmUp()) {
+            warmUp.runRebuild();
+
+            assertThat(warmUp.sumCounter("merges_finished")).isPositive();
+            assertThat(warmUp.sumCounter("extent_copies_received")).isGreaterThan(200);
+        }
+    }
+
     private static int readNiceValue() throws IOException {
         String status = Files.readString(Path.of("/proc/thread-self/stat"));
         return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[17]);
