@@ -45,8 +45,7 @@ public final class WarmUp implements AutoCloseable {
                 .mapToObj(id -> new Topology.Region(
                         NAME + "-" + id, List.of(new Topology.Node(id, NAME + "-node-" + id, "", 0, 0, 0))))
                 .toList();
-        topology =
-                new Topology(NAME, PARTITION_COUNT, 1, List.of(new Topology.Jurisdiction(NAME, regions)), List.of());
+        topology = new Topology(NAME, PARTITION_COUNT, 1, List.of(new Topology.Jurisdiction(NAME, regions)), List.of());
         for (int id = 0; id < Topology.REGION_COUNT; id++) {
             nodes.add(new MemoryNode(topology, id, nodes, clock, /* replacesDisk= */ false));
             batches.add(new ArrayList<>());

@@ -59,13 +59,10 @@ public final class WarmUpThread {
      */
     public static void startProfiling() {
         if (hasSpareResources()) {
-            Thread.ofPlatform()
-                    .name(THREAD_NAME)
-                    .daemon()
-                    .start(() -> {
-                        new WarmUpThread().runUntilCompiled(PROFILING_ROUND_COUNT);
-                        runRebuild();
-                    });
+            Thread.ofPlatform().name(THREAD_NAME).daemon().start(() -> {
+                new WarmUpThread().runUntilCompiled(PROFILING_ROUND_COUNT);
+                runRebuild();
+            });
         }
     }
 
@@ -76,7 +73,8 @@ public final class WarmUpThread {
     public static void prepareRebuild() {
         if (hasSpareResources()) {
             CompletableFuture.runAsync(
-                            WarmUpThread::runRebuild, Thread.ofPlatform().name(THREAD_NAME).daemon()::start)
+                            WarmUpThread::runRebuild,
+                            Thread.ofPlatform().name(THREAD_NAME).daemon()::start)
                     .join();
         }
     }

@@ -13,10 +13,7 @@ import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.MergingCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +50,7 @@ public final class ChangeBuffer {
     private final Memtable stepMemtable;
 
     /** The pinned customers in the order of their first change. A purge may have written their changes since. */
-    private final Queue<Customer> changedCustomers = new ArrayDeque<>();
+    private final ChunkedQueue<Customer> changedCustomers = new ChunkedQueue<>();
 
     private final LongArrayList prefetchedDigestHighs = new LongArrayList();
     private long dequeuedCustomerCount;
@@ -264,7 +261,7 @@ public final class ChangeBuffer {
     }
 
     public Mark createMark() {
-        return new Mark(dequeuedCustomerCount + changedCustomers.size(), ring.getEndPosition());
+        return new Mark(dequeuedCustomerCount + changedCustomers.getSize(), ring.getEndPosition());
     }
 
     /** Counts the customers whose first unwritten change precedes {@code mark}. */
@@ -307,7 +304,7 @@ public final class ChangeBuffer {
         if (countChangedCustomers(mark) % PREFETCH_COUNT == 0) {
             prefetchChangedCustomers();
         }
-        Customer customer = changedCustomers.remove();
+        Customer customer = changedCustomers.removeOldest();
         dequeuedCustomerCount++;
         customer.setChangeQueued(false);
         customerIndex.removePin(customer);
@@ -319,7 +316,7 @@ public final class ChangeBuffer {
         if (!customer.isChangeQueued()) {
             customer.setChangeQueued(true);
             customer.addPin();
-            changedCustomers.add(customer);
+            changedCustomers.addElement(customer);
         }
     }
 
@@ -350,14 +347,13 @@ public final class ChangeBuffer {
 
     private void prefetchChangedCustomers() {
         long sum = 0;
-        Iterator<Customer> customers = changedCustomers.iterator();
-        for (int count = 0; count < PREFETCH_COUNT; count++) {
-            sum += customers.next().prefetchFields();
+        Customer[] prefetchedCustomers = new Customer[PREFETCH_COUNT];
+        changedCustomers.copyOldest(prefetchedCustomers);
+        for (Customer customer : prefetchedCustomers) {
+            sum += customer.prefetchFields();
         }
-        customers = changedCustomers.iterator();
         prefetchedDigestHighs.clear();
-        for (int count = 0; count < PREFETCH_COUNT; count++) {
-            Customer customer = customers.next();
+        for (Customer customer : prefetchedCustomers) {
             sum += customer.extents.length;
             prefetchedDigestHighs.add(customer.digestHigh);
         }
