@@ -155,6 +155,8 @@ public final class ControlExecutor {
             applyIntent(work.getIntent(), resolve.getDecisionTime());
         } else {
             encoder.writeSystemRecord(mutationWriter, header, intentKey, null);
+            // A recovery can lose this abort, and commit the intent. So no other write may get its version.
+            header.setVersion(header.getVersion() + 1);
         }
         counters.count(isCommitted ? Counter.INTENTS_COMMITTED : Counter.INTENTS_ABORTED);
         return proposeChange(customer, work.toBuilder().clearIntent(), responder);

@@ -37,6 +37,9 @@ enum TransactionRace {
     CLIENT_DIES_BEFORE_DECIDE(
             TransactionRace::killClientBeforeDecide,
             new Edit("core.transaction.Works", "work.clearFenceBallot();", "")),
+    WRITE_FOLLOWS_ABORT(
+            TransactionRace::writeAfterAbort,
+            new Edit("core.transaction.ControlExecutor", "header.setVersion(header.getVersion() + 1);", "")),
     CLIENT_DIES_AFTER_DECIDE(
             TransactionRace::killClientAfterDecide,
             new Edit("core.request.CommandExecutor", "customer.isLockedForReads() &&", "false &&"),
@@ -103,6 +106,15 @@ enum TransactionRace {
         assertThat(transfers.await(repeat).results()).hasSize(2);
         transfers.assertPaid(10);
         assertNoWorkRemains(transfers);
+    }
+
+    private static void writeAfterAbort(TransferScript transfers) {
+        transfers.payUntil(DECIDE, "");
+        long intentVersion = transfers.getHeader(transfers.payer).getVersion() + 1;
+        transfers.coordinator.kill();
+
+        Response write = transfers.call(EU, transfers.payer, createAdd(transfers.payer, 0));
+        assertThat(write.getTransaction().getVersion()).isGreaterThan(intentVersion);
     }
 
     private static void killClientAfterDecide(TransferScript transfers) {
