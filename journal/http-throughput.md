@@ -33,4 +33,35 @@ Thousands of requests per second before and after 6161c09d, in six alternating r
 
 Encrypting and sending the response takes 53% of an HTTP thread, and receiving and decrypting the request 11%. HTTP/1.1 pays
 those once per request, and the Java client once per batch. Removing all other work would gain at most 1.6 times. Closing the
-gap needs several requests per socket write, as in HTTP/2, which was not built.
+gap needs several calls per socket write.
+
+## Batches
+
+| Option | Judgement |
+|---|---|
+| HTTP/2 | Not built. It shares writes only if the caller multiplexes, and still parses a head per call. |
+| A batch of whole HTTP requests | Not built. It keeps the parsing of paths and headers, and generated clients get no types. |
+| `POST /v1/batch` with transactions and scans | Chosen. A `get`, `put` or `delete` is a transaction of one operation. |
+
+A single request that exceeds its read limit runs again as a large one. A batch cannot, since some calls have taken effect. So it reserves 1 MiB, and each
+call gets an equal share. The limit also covers the stored result of a key. A `too_large` for such a repeat would deny a write that has taken
+effect, so it becomes `outcome_unknown`.
+
+`bench/http/HttpReads.java` read random records of 256 printable bytes, of 30,000 customers. Three nodes had 12 cores of a machine whose load
+average was 35 (first row) and over 100 (second row). Each cell is one run, with the CPU time of all nodes.
+
+| Version; connections | `GET` | Batch of 16 | Batch of 128 |
+|---|---|---|---|
+| First; 48 | 17,000/s, 151 µs | 166,000/s, 32 µs | 363,000/s, 23.3 µs |
+| A loop tests for control characters; 96 | 5,000/s, 356 µs | 41,000/s, 52 µs | 163,000/s, 19.4 µs |
+
+The rows are not comparable. In the profile of the first, with batches of 128, a read had these shares:
+
+| Work | Share |
+|---|---|
+| Idle shards that spin | about 35% |
+| The shards' work | 11% |
+| `String.chars().allMatch`, which decided whether a value is text, and is now a loop | 11% |
+| Encoding the response, which has a text value twice | 11% |
+| Parsing the request | 6% |
+| Digests and encoding the calls | 4% |

@@ -7,8 +7,7 @@ indexes cannot talk, and contents must not pass between customers. So the client
 
 ## Decisions
 
-All alternatives were rejected by reasoning. No cost has been measured. A payment takes four entries, or three and a share of a batched
-forget, so it probably costs about four writes.
+All alternatives were rejected by reasoning. A payment takes a probe and four entries, or three and a share of a batched forget.
 
 | Question | Rejected | Chosen |
 |---|---|---|
@@ -19,6 +18,25 @@ forget, so it probably costs about four writes.
 | Wait-die with two parts | Always aborting the younger: a busy payer would cause many retries. | The only prepare holds no lock, so it always waits. |
 | Writes behind a pending resolve | They would need a version offset at a takeover, which would outdate the intent's version. | They wait for its commit. |
 | Finding partial transactions | The feed's journal: it keeps minutes, and copies every write. | Each part leaves an expiring link to its counterparts. |
+| The version of an aborted intent | Giving it to the next write: a recovery can lose that write and the abort, and commit a decide that a deposed leader had kept. Two contents would share a version. | An abort raises the header's version. |
+
+## Cost
+
+Three nodes ran on a machine with a load average of 30 to 80, so only the ratios count. Each row is one run.
+
+| Traffic | CPU time of the nodes per operation | Device bytes |
+|---|---|---|
+| 6,000 one-customer payments/s, one shard per node | 244 µs | 6.8 KB |
+| 6,000 transfers/s, the same | 452 µs | 15.9 KB |
+| 30,000 transfers/s offered to that shard, which is twice its capacity | 264 µs, at a steady 14,000 to 15,000/s | 26 KB |
+
+Cycles are more than half of the first row, so the ratio of 1.9 rises with the load. In the profiles, executing took 3.3 times as long for a transfer, and
+applying 4.8 times.
+
+- The two indexes of open work took 11% of the shard's time. They now compare keys directly, copy no header, and have one tree per digest prefix. The profiles
+  afterwards, which were of overloaded runs with more open work, showed 12 to 16%, so no gain is proven. The time goes to cache misses.
+- The first runs at 40,000/s fell to no goodput at all, which looked like a collapse by lock timeouts. It was the generator: it had one thread, which drives
+  about 20,000 transfers/s. It now counts a transfer as six requests. Overloaded nodes keep their goodput, because a client sends a transaction's later steps by its age.
 
 ## What the simulator found
 
