@@ -42,7 +42,7 @@ class ProjectVersionIT {
 
         assertThat(formats.lines().map(line -> line.replaceAll("\\D", "")))
                 .as("the versions of label, store, log, clients and nodes; see 'Feature levels' in CONTRIBUTING.md")
-                .containsExactly("2", "5", "6", "3", "5");
+                .containsExactly("3", "5", "6", "3", "5");
     }
 
     private static String runGit(String... arguments) {
