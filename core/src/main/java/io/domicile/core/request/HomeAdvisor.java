@@ -10,7 +10,6 @@ import io.domicile.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class HomeAdvisor {
     private static final int MIN_REQUESTS = 8;
     private static final int STRIPE_COUNT = 64;
-    private static final int BUCKET_COUNT = 1 << 15;
 
     /** Bounds the rehashing in one step. The least recently extended streak of a full stripe is evicted. */
     private static final int MAX_STREAKS_PER_STRIPE = 1_000;
@@ -55,12 +53,9 @@ final class HomeAdvisor {
     /** Its increment ends all streaks. */
     private long failbackTickCount;
 
-    /** The number of streaks in each bucket of digests, so that most requests from the home look up no stripe. */
-    private final short[] bucketSizes = new short[BUCKET_COUNT];
-
     /** Keeps the compiler from removing the loads of {@link #prefetchStreaks}. */
     @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
+    private boolean prefetchSink;
 
     HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
         this.localShard = localShard;
@@ -75,17 +70,17 @@ final class HomeAdvisor {
 
     /** Overlaps the cache misses that {@link #observeRequest} would have for a batch. */
     void prefetchStreaks(List<RequestView> batch) {
-        int sum = 0;
         for (int index = 0; index < batch.size(); index++) {
-            sum += bucketSizes[getBucket(batch.get(index).getDigestLow())];
+            long digestLow = batch.get(index).getDigestLow();
+            prefetchSink ^= getStripe(digestLow).containsKey(digestLow);
         }
-        prefetchSink = sum;
     }
 
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
     boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
-        Streak streak = removeStreak(customer.getDigestLow());
+        Long2ObjectLinkedOpenHashMap<Streak> streaks = getStripe(customer.getDigestLow());
+        Streak streak = streaks.remove(customer.getDigestLow());
         if (isFailingBack
                 || clientRegion == placement.getHome()
                 || localShard.getRegion() != placement.getHome()
@@ -105,30 +100,11 @@ final class HomeAdvisor {
                 && Moves.findUndecided(placement) == null) {
             return true;
         }
-        addStreak(customer.getDigestLow(), streak);
-        return false;
-    }
-
-    private void addStreak(long digestLow, Streak streak) {
-        Long2ObjectLinkedOpenHashMap<Streak> streaks = getStripe(digestLow);
-        streaks.put(digestLow, streak);
-        bucketSizes[getBucket(digestLow)]++;
+        streaks.put(customer.getDigestLow(), streak);
         if (streaks.size() > MAX_STREAKS_PER_STRIPE) {
-            removeStreak(streaks.firstLongKey());
+            streaks.removeFirst();
         }
-    }
-
-    private @Nullable Streak removeStreak(long digestLow) {
-        int bucket = getBucket(digestLow);
-        Streak streak = bucketSizes[bucket] == 0 ? null : getStripe(digestLow).remove(digestLow);
-        if (streak != null) {
-            bucketSizes[bucket]--;
-        }
-        return streak;
-    }
-
-    private static int getBucket(long digestLow) {
-        return (int) digestLow & (BUCKET_COUNT - 1);
+        return false;
     }
 
     private Long2ObjectLinkedOpenHashMap<Streak> getStripe(long digestLow) {

@@ -279,15 +279,12 @@ final class EntryTable {
 
     private long findSlot(long hash) {
         long bucket = getBucketAddress(hash);
-        // A loop that ends at the match would be mispredicted in most lookups.
-        int matches = matchSlot(bucket, 0, hash) | matchSlot(bucket, 1, hash) | matchSlot(bucket, 2, hash) | matchSlot(bucket, 3, hash) | matchSlot(bucket, 4, hash) | matchSlot(bucket, 5, hash) | matchSlot(bucket, 6, hash) | matchSlot(bucket, 7, hash);
-        return matches == 0 ? NOT_FOUND : bucket + (long) Integer.numberOfTrailingZeros(matches) * Long.BYTES;
-    }
-
-    /** Returns bit {@code index} if that slot of {@code bucket} has the tag of {@code hash}, and otherwise 0. */
-    private int matchSlot(long bucket, int index, long hash) {
-        long tagDifference = (arena.getLong(bucket + (long) index * Long.BYTES) ^ hash) >>> TAG_SHIFT;
-        return (int) ((tagDifference - 1) >>> (Long.SIZE - 1)) << index;
+        for (long address = bucket; address != bucket + LINE_BYTES; address += Long.BYTES) {
+            if ((arena.getLong(address) ^ hash) >>> TAG_SHIFT == 0) {
+                return address;
+            }
+        }
+        return NOT_FOUND;
     }
 
     private long findOldestSlot(long bucket) {
