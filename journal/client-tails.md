@@ -46,6 +46,8 @@ because a write may be among its waiters. A probe now says when only reads under
 A write that joins it sends a probe of its own. A refused write still waits for the quorum, as does a failed condition without a stored result: a leader whose clocks
 stood still could otherwise decline a covered payment.
 
+Afterwards 43 of 240 such reads exceeded the limit, beside 13% of the redirected ones, in one run of six nodes on four busy cores. The earlier figure is from a quiet machine.
+
 ## 198 clients
 
 System calls of one shard's loop per operation, with three nodes at 25,000/s each, from `perf stat`. A write carries one frame or more. Those to peers are included.

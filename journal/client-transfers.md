@@ -42,7 +42,8 @@ Committed writes and the clients of other regions still cause frames of their ow
 ## Decision
 
 Connections stay per shard. The shard chooses the interval (`c1d4382d`), because a client cannot know whether CPU time or latency is short. It asks for none below 50%
-utilization or 10,000 frames per second, so nine clients never wait.
+utilization or 10,000 frames per second, so nine clients never wait. With 66 clients at 66,000 operations/s and one region paused, the survivors asked for 0.5 to 1.5 ms.
+Whether 400,000 operations/s pass with 198 clients was not measured.
 
 | Not built | Why |
 |---|---|

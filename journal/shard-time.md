@@ -44,6 +44,8 @@ It was taken out for that reason. The exact map is back, in 64 stripes of 1,000 
 | Ordinary object headers | 7.08 against 7.04 |
 | Parallel GC, as a bound | 7.97 against 9.26, in a run of four builds that were still compiling |
 | G1; Shenandoah; Parallel GC, with the index outside the heap | 7.48, 8.15 and 6.84 against 7.77 with ZGC. Only the last would pay, but its full collections would cause elections. |
+| A table of counts in front of the streaks; with a cache bucket that is matched without branches (`13bf8779`, removed in `db4539bb`) | 7.90 and 7.89 against 7.97. The unchanged handling of frames moved as much. |
+| `UseAVX=2`; deeper and larger inlining; inline copies of 64 bytes with later compilation | 6.96, 6.77 and 6.95 against 6.86. The second needs 70 s of compilation against 43. |
 | Running a batch's gets, then its scans, then its writes | 6.83 against 6.83 |
 | Prefetching every second line of a record; only its first | 7.20 against 7.08; 7.54 against 7.45 |
 | Writing a tag and a varint as one word, without branches | Its share of the profile rose to 3.6%. |
@@ -59,6 +61,26 @@ We guessed that calls, and then that misses of the instruction cache, made the f
 | A separate path for simple reads | 12 to 17%, and a second copy of every admission check. A decoder without views took 77 ns against 235. |
 | Applying the followers' entries on another thread | Up to 15% of the loop, but no CPU time. Leaders and followers share one index. |
 | The cleaner skips customers without data in its segment, before it loads them | With 1.5 M small customers just after their loading, planning its steps took a tenth of the loop. |
+
+## What bounds it
+
+A survivor of an outage that was saturated, with 170,000 customers and 25 moves/s, had this profile. The machine was overloaded, so only the shares count.
+
+| Part | % of the loop |
+|---|---|
+| Reads, without encryption; of that, misses of the record cache | 14; 5 |
+| Sockets, TLS and framing | 16 |
+| Applying, as leader and as follower | 12 |
+| Evaluating and proposing writes; of that, stored results | 9; 2 |
+| Decoding, validating and dispatching requests | 14 |
+| Waiting for memory in the prefetch of requests | 6 |
+| Receiving and sending entries, and heartbeats | 7 |
+| Moves and their polls | 4 |
+| Ticks | 3 |
+
+No method has more than 2.2%. Another thread for the followers' work would free about 5% of this loop, and one for the sockets 16%, while further
+shards divide all of it. So neither was built. Three nodes with 60,000 customers at 150,000 operations/s took 3.4 µs per read and 22.3 per write in one run, which is 6.6 per
+operation. The same code took 7.2 and 50.9 at 45,000/s on four shared cores, where each cycle starts with cold caches.
 
 ## Real processes
 
