@@ -39,6 +39,7 @@ public final class BackupShard {
     private final ClusterAccess cluster;
     private final ErasurePoller erasures;
     private final CleaningPass cleaning;
+    private final ForgottenCustomers forgottenCustomers;
     private final RepositoryVerifier verifier;
     private final Map<Integer, PartitionFollower> followers = new TreeMap<>();
 
@@ -85,6 +86,7 @@ public final class BackupShard {
                 writtenState,
                 this::getDurableProgress,
                 digest -> getFollower(digest).requestRepair(digest));
+        forgottenCustomers = new ForgottenCustomers(repository, writtenState.getReconciledIncarnation());
         verifier = new RepositoryVerifier(store);
         erasures = new ErasurePoller(
                 settings, clock, repository, cluster, signer, volume, this::createReport, this::forgetKeys);
@@ -93,6 +95,12 @@ public final class BackupShard {
     /** The host calls it about every 10 ms. */
     public void tick() {
         erasures.tick();
+        forgottenCustomers.observeIncarnation(durableProgress.values().stream()
+                .map(PartitionProgress::getPosition)
+                .mapToInt(position -> position.getFromTime() != 0 ? position.getIncarnation() : 0)
+                .min()
+                .orElseThrow());
+        forgottenCustomers.observePurges(erasures.getPurgedCount());
         sendRequests();
         if (cleaning.tryStartPass()) {
             verifier.requestPass(_ -> {});
@@ -101,7 +109,7 @@ public final class BackupShard {
 
     /** Does a little cleaning, and returns whether more can follow at once. */
     public boolean runBackgroundStep() {
-        return acceptsChanges() && cleaning.runStep();
+        return forgottenCustomers.runStep() || (acceptsChanges() && cleaning.runStep());
     }
 
     /** Returns whether a node has said that the operator has retired this repository. The host then stops. */
@@ -116,8 +124,10 @@ public final class BackupShard {
             earliestTime = Math.max(earliestTime, progress.getEarliestTime());
             restorePoint = Math.min(restorePoint, progress.getRestorePoint());
         }
-        BackupReport.Builder report =
-                BackupReport.newBuilder().setStoredBytes(store.getStoredBytes()).setProblem(findProblem());
+        BackupReport.Builder report = BackupReport.newBuilder()
+                .setStoredBytes(store.getStoredBytes())
+                .setReconciledIncarnation(forgottenCustomers.getReconciledIncarnation())
+                .setProblem(findProblem());
         if (restorePoint > 0) {
             report.setEarliestTime(earliestTime).setRestorePoint(restorePoint);
         }
@@ -199,7 +209,8 @@ public final class BackupShard {
 
     /** A crash keeps each customer independently, so a position enters the store only after the events before it are durable. */
     private void runCheckpoint(Runnable onDurable) {
-        RepositoryState.Builder state = RepositoryState.newBuilder();
+        RepositoryState.Builder state =
+                RepositoryState.newBuilder().setReconciledIncarnation(forgottenCustomers.getReconciledIncarnation());
         followers.values().forEach(follower -> state.addPartitions(follower.exportProgress()));
         cleaning.exportState(state);
         isCheckpointing = true;

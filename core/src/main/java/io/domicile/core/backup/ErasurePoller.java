@@ -56,8 +56,11 @@ final class ErasurePoller {
     private final Set<Job> openJobs = new HashSet<>();
     private List<Job> unpurgedJobs = new ArrayList<>();
 
-    /** It starts at -1, because a crash may have interrupted a purge. */
-    private long purgedErasureCount = -1;
+    /** The erasure count when the last purge started. It is -1 at first, because a crash may have interrupted a purge. */
+    private long startedCount = -1;
+
+    private long purgedCount = -1;
+    private int openPurgeCount;
 
     private long nextPurgeMillis;
     private boolean isRetired;
@@ -86,6 +89,11 @@ final class ErasurePoller {
         return isRetired;
     }
 
+    /** Returns up to which {@link Repository#getErasureCount} no file has a byte left. */
+    long getPurgedCount() {
+        return purgedCount;
+    }
+
     void tick() {
         long nowMillis = clock.getNowMillis();
         for (Topology.Region region : getMap().regions()) {
@@ -96,8 +104,7 @@ final class ErasurePoller {
                 }
             }
         }
-        if (nowMillis >= nextPurgeMillis
-                && (!unpurgedJobs.isEmpty() || repository.getErasureCount() != purgedErasureCount)) {
+        if (nowMillis >= nextPurgeMillis && (!unpurgedJobs.isEmpty() || repository.getErasureCount() != startedCount)) {
             startPurge();
         }
     }
@@ -140,15 +147,16 @@ final class ErasurePoller {
     private void startPurge() {
         List<Job> jobs = unpurgedJobs;
         unpurgedJobs = new ArrayList<>();
-        purgedErasureCount = repository.getErasureCount();
+        startedCount = repository.getErasureCount();
         nextPurgeMillis = Long.MAX_VALUE;
+        openPurgeCount++;
         RecordStore store = repository.getStore();
         store.purge(
                 _ -> {
                     nextPurgeMillis = clock.getNowMillis() + PURGE_INTERVAL_MILLIS;
                     jobs.forEach(job -> store.runAfterDeferredErasures(job.digest, () -> signStatement(job)));
                 },
-                () -> {});
+                () -> purgedCount = --openPurgeCount == 0 ? startedCount : purgedCount);
     }
 
     private void signStatement(Job job) {

@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 
@@ -66,7 +67,8 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
                 headerIncarnation,
                 storeGeneration,
                 hasOpenChain && headerIncarnation == incarnation);
-        return isErasedBy(header) ? adopted.eraseHistory() : adopted;
+        boolean hasLeftInRecovery = headerIncarnation != incarnation && mayHaveHistory() && !adopted.mayHaveHistory();
+        return isErasedBy(header) || hasLeftInRecovery ? adopted.eraseHistory() : adopted;
     }
 
     StoredHeader eraseHistory() {
@@ -75,6 +77,12 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
 
     StoredHeader withOpenChain(boolean isOpen) {
         return new StoredHeader(source, incarnation, storeGeneration, isOpen);
+    }
+
+    /** Returns whether the customer belongs here, so that the repository may keep records of it. */
+    boolean mayHaveHistory() {
+        Placement placement = source.getPlacement();
+        return Customers.isResident(placement) || placement.getLost() || Quarantine.isDuplicate(placement);
     }
 
     /** Returns whether the nodes could send a snapshot that the repository lacks. */

@@ -85,6 +85,7 @@ public final class BackupInbox {
             return answer.build();
         }
         agent.report = exchange.getReport();
+        incarnations.noteReconciledBackup(diskId, agent.report.getReconciledIncarnation());
         agent.reportMillis = clock.getNowMillis();
         exchange.getStatementsList().forEach(statement -> statementReceiver.accept(diskId, statement));
         for (int count = 0; count < MAX_REQUESTS_PER_POLL && !agent.requests.isEmpty(); count++) {

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Holder;
+import java.util.stream.Stream;
 
 /** Finds the holders that a recovery has lost. They may have a customer whose arrival no jurisdiction remembers. */
 public final class LostHolders {
@@ -22,11 +23,20 @@ public final class LostHolders {
     /** Returns whether {@code group} has such a holder that is not retired. A reconciliation adds them at its end. */
     public boolean hasLostHolders(Partition partition, RaftGroup group) {
         return group.getMembership().getReconciling()
-                || group.getHolders().stream()
-                        .anyMatch(holder -> HolderSet.isLive(holder)
-                                && !BackupHolders.isBackup(holder)
-                                && holder.getIncarnation() < incarnations.getCurrent()
-                                && !isCurrentDisk(partition, group, holder));
+                || Stream.concat(group.getHolders().stream(), listMissingBackups(partition, group))
+                        .anyMatch(holder -> HolderSet.isLive(holder) && isLost(partition, group, holder));
+    }
+
+    private Stream<Holder> listMissingBackups(Partition partition, RaftGroup group) {
+        return partition.getIndex() == localShard.getTopology().getCatalogPartition()
+                ? Stream.empty()
+                : BackupHolders.listChanges(localShard.getJurisdiction(), group).stream();
+    }
+
+    private boolean isLost(Partition partition, RaftGroup group, Holder holder) {
+        return BackupHolders.isBackup(holder)
+                ? !incarnations.isBackupReconciled(holder.getDiskId())
+                : holder.getIncarnation() < incarnations.getCurrent() && !isCurrentDisk(partition, group, holder);
     }
 
     private boolean isCurrentDisk(Partition partition, RaftGroup group, Holder holder) {

@@ -3,6 +3,7 @@ package io.domicile.core.runtime;
 import io.domicile.protocol.wire.IncarnationState;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.RecoveryPlan;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ public final class Incarnations {
     private IncarnationState state = IncarnationState.getDefaultInstance();
     private List<Long> startingRecoveryIds = List.of();
     private int undurableOrderCount;
+    private final Map<Long, Integer> incarnationsByBackupDisk = new HashMap<>();
 
     public Incarnations(Durability durability) {
         this.durability = durability;
@@ -30,6 +32,16 @@ public final class Incarnations {
     /** Returns the incarnation to which the data on this disk belongs. */
     public int getCurrent() {
         return state.getCurrent();
+    }
+
+    /** Notes that a backup agent has erased the customers whom the recovery of {@code incarnation} has forgotten. */
+    public void noteReconciledBackup(long diskId, int incarnation) {
+        incarnationsByBackupDisk.put(diskId, incarnation);
+    }
+
+    /** Returns false while the repository may have customers of a lost history. */
+    public boolean isBackupReconciled(long diskId) {
+        return incarnationsByBackupDisk.getOrDefault(diskId, 0) >= getCurrent();
     }
 
     public RecoveryIdentity getCurrentIdentity() {

@@ -28,6 +28,7 @@ final class InvariantViolation extends AssertionError {
         QUARANTINE,
         LISTING,
         FEED,
+        BACKUP,
         LIVENESS,
         HISTORY
     }

@@ -78,9 +78,10 @@ final class ReceiptChecker implements PlacementTracker.MoveListener {
             for (ReceiptHolder holder : receipt.getHoldersList()) {
                 require(
                         holder.getRetired()
-                                ? devices.stream()
-                                        .anyMatch(device -> (device.retired && isSameDisk(holder, device))
-                                                || isPlaceholder(holder, device))
+                                ? holder.getBackup()
+                                        || devices.stream()
+                                                .anyMatch(device -> (device.retired && isSameDisk(holder, device))
+                                                        || isPlaceholder(holder, device))
                                 : hasOwnStatement(holder, moveId) || hasOwnRelease(holder),
                         Invariant.RECEIPT,
                         () -> "the receipt of " + move + " has neither a statement nor an attestation for disk "

@@ -5,7 +5,9 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks that markers stay inside the allowed jurisdictions, and that a finished move leaves none behind. */
 final class ResidencyChecker implements PlacementTracker.MoveListener {
@@ -13,6 +15,7 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     private final List<Customer> customers;
     private final List<PlacementTracker> trackers;
     private final List<Device> devices;
+    private final List<Device> backupDevices = new ArrayList<>();
 
     /** {@code devices} lists every disk that any node has had, and grows during the run. */
     ResidencyChecker(
@@ -39,6 +42,10 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
                     Invariant.RESIDENCY,
                     () -> "a message from " + from + " to " + to + " holds a marker of " + describeCustomer(customer));
         }
+    }
+
+    void addBackupDevice(Device device) {
+        backupDevices.add(device);
     }
 
     void checkDiskWrite(Device device, String text) {
@@ -84,7 +91,7 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
             }
             allowedMask &= laterMask;
         }
-        for (Device device : devices) {
+        for (Device device : listAllDevices()) {
             if ((device.restoredCustomerMask & customer.getMask()) == 0) {
                 require(
                         !holdsForbiddenCopy(device, customer, allowedMask),
@@ -99,7 +106,7 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     /** Describes a copy outside the allowed jurisdictions, on restored disks too. Returns null if there is none. */
     String findForbiddenCopy() {
         for (Customer customer : customers) {
-            for (Device device : devices) {
+            for (Device device : listAllDevices()) {
                 PlacementTracker tracker = trackers.get(customer.index());
                 if (holdsForbiddenCopy(
                         device,
@@ -111,6 +118,10 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
             }
         }
         return null;
+    }
+
+    private List<Device> listAllDevices() {
+        return Stream.concat(devices.stream(), backupDevices.stream()).toList();
     }
 
     private static boolean holdsForbiddenCopy(Device device, Customer customer, int allowedMask) {

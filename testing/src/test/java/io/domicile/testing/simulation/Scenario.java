@@ -10,6 +10,7 @@ import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -54,7 +55,7 @@ record Scenario(
             double abortProbability,
             double eraseProbability) {}
 
-    static Scenario drawScenario(RandomGenerator random, int feedRetentionSeconds) {
+    static Scenario drawScenario(RandomGenerator random, int feedRetentionSeconds, SplittableRandom backupRandom) {
         MembershipPlan membership = MembershipPlan.drawPlan(random);
         ShardSettings shardSettings = new ShardSettings(
                 ShardSettings.DEFAULT.supportMillis(),
@@ -93,7 +94,8 @@ record Scenario(
                 drawElement(random, List.of(0.0, 0.2, 0.6)),
                 drawElement(random, List.of(0.0, 0.0, 0.1)));
         return new Scenario(
-                FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds),
+                BackupPhases.drawBackups(
+                        FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds), backupRandom),
                 shardSettings,
                 storeSettings,
                 new SimulatedDisk.Settings(SimulatedDisk.Settings.DEFAULT.sectorBytes(), 50_000, maxTaskNanos),

@@ -8,6 +8,8 @@ import io.domicile.core.Shard;
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
+import io.domicile.core.host.Network.BorderLane;
+import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.protocol.Requests;
@@ -233,8 +235,11 @@ final class SimulatedShard implements Network {
 
     private void submitRequest(Request request, RequestView view, Consumer<Response> responder) {
         boolean[] answered = {false};
-        // The catalog agents never stop, so a count of their requests would rarely be 0 on all nodes at once.
-        int countedRequests = Requests.getDigest(request).isCatalog() ? 0 : 1;
+        // The catalog and backup agents never stop, so a count of their requests would rarely be 0 on all nodes at
+        // once.
+        boolean isFromBackup =
+                request.hasExchangeErasures() || request.getReadChanges().hasBackup();
+        int countedRequests = Requests.getDigest(request).isCatalog() || isFromBackup ? 0 : 1;
         unansweredCount += countedRequests;
         long arrivalMillis = cluster.environment.events.getNowMillis();
         Consumer<Response> leaderCheck =
@@ -253,7 +258,7 @@ final class SimulatedShard implements Network {
         };
         shard.receiveRequest(
                 view,
-                view.isForCatalog() ? Role.NODE : Role.ADMIN,
+                view.isForCatalog() ? Role.NODE : isFromBackup ? Role.BACKUP : Role.ADMIN,
                 request.hasRenewLeases() ? node.getCollector().bindResponder(checker) : checker);
     }
 

@@ -82,7 +82,8 @@ final class Simulation {
         int feedRetentionSeconds = Draws.drawChance(feedRandom, FEED_PROBABILITY)
                 ? Draws.drawElement(feedRandom, FEED_RETENTIONS_SECONDS)
                 : 0;
-        Scenario scenario = Scenario.drawScenario(environment.createRandom("scenario"), feedRetentionSeconds);
+        Scenario scenario = Scenario.drawScenario(
+                environment.createRandom("scenario"), feedRetentionSeconds, environment.createRandom("backups"));
         environment.trace(TraceLevel.EVENTS, scenario::toString);
         boolean hasTransfers = scenario.load().customerCount() > 1
                 && Draws.drawChance(environment.createRandom("has transfers"), TRANSFER_PROBABILITY);
@@ -113,12 +114,15 @@ final class Simulation {
                 new ListingChecker(cluster, customers.getFirst().issuer());
         listing.startListing();
         consumers = feedRetentionSeconds > 0 ? FeedConsumer.scheduleConsumers(cluster, feedRandom) : List.of();
+        BackupPhases backups = new BackupPhases(cluster);
+        backups.startFaults();
         environment.events.runForMillis(scenario.durationMillis());
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
         workload.stop();
         listing.stop();
         pauseConsumers(true);
+        backups.healFaults();
         operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
@@ -169,6 +173,8 @@ final class Simulation {
                 () -> violations.getFirst().toString());
         pauseConsumers(false);
         consumers.forEach(consumer -> awaitFeed(cluster, liveness, consumer));
+        pauseConsumers(true);
+        backups.runRestores(faults, liveness);
     }
 
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */

@@ -1,0 +1,71 @@
+package io.domicile.core.backup;
+
+import io.domicile.protocol.Digest;
+import io.domicile.storage.RecordStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After a recovery, erases the customers who had arrived in lost history, and whom no jurisdiction expects here. Such a customer may
+ * be served abroad, and its next move or erasure there waits until this shard reports the incarnation.
+ */
+final class ForgottenCustomers {
+    private static final int STEP_CUSTOMER_COUNT = 256;
+
+    private final Repository repository;
+    private int reconciledIncarnation;
+    private int passIncarnation;
+    private @Nullable Digest position;
+    private long erasureCount;
+
+    ForgottenCustomers(Repository repository, int reconciledIncarnation) {
+        this.repository = repository;
+        this.reconciledIncarnation = reconciledIncarnation;
+        passIncarnation = reconciledIncarnation;
+    }
+
+    int getReconciledIncarnation() {
+        return reconciledIncarnation;
+    }
+
+    /** The repository has every header of {@code incarnation}. */
+    void observeIncarnation(int incarnation) {
+        if (incarnation > passIncarnation) {
+            passIncarnation = incarnation;
+            position = Digest.MIN;
+        }
+    }
+
+    /** Purges have overwritten the first {@code purgedCount} erased histories. */
+    void observePurges(long purgedCount) {
+        if (position == null && purgedCount >= erasureCount) {
+            reconciledIncarnation = passIncarnation;
+        }
+    }
+
+    /** Returns whether it has more customers to visit. */
+    boolean runStep() {
+        if (position == null) {
+            return false;
+        }
+        List<RecordStore.IndexEntry> entries =
+                repository.getStore().listCustomers(position, Digest.MAX, STEP_CUSTOMER_COUNT);
+        position = null;
+        for (RecordStore.IndexEntry entry : entries) {
+            position = entry.digest().isCatalog() ? null : entry.digest().getSuccessor();
+            if (position != null) {
+                eraseIfForgotten(entry.digest());
+            }
+        }
+        erasureCount = repository.getErasureCount();
+        return position != null;
+    }
+
+    /** A customer who was created here and has never left exists nowhere else, so its history stays for the retention. */
+    private void eraseIfForgotten(Digest digest) {
+        StoredHeader header = repository.readHeader(digest);
+        if (header.incarnation() < passIncarnation && header.source().getGeneration() > 0 && header.mayHaveHistory()) {
+            repository.writeCustomer(digest, header, header.eraseHistory(), List.of());
+        }
+    }
+}
