@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import java.util.stream.Stream;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Reads an agent's repository at random times of its retention, and compares each customer with the {@link AppliedHistory}. */
 final class BackupChecker implements PlacementTracker.MoveListener {
@@ -102,10 +102,14 @@ final class BackupChecker implements PlacementTracker.MoveListener {
                         || SystemKeys.isBackedUp(Slice.copyOf(record.getKey()));
                 return !isKept || Customers.isExpired(record, header) || expected.add(record);
             });
-            expected.add(store.getRecord(customer.digest(), SystemKeys.CUSTOMER_ID).toBuilder().clearVersion().build());
+            expected.add(store.getRecord(customer.digest(), SystemKeys.CUSTOMER_ID).toBuilder()
+                    .clearVersion()
+                    .build());
         }
         String difference = copy == null ? "cannot be read" : describeDifference(copy, header, expected);
-        return difference == null ? null : customer + " in " + agent.backup.name() + " " + difference + " " + report.getProblem();
+        return difference == null
+                ? null
+                : customer + " in " + agent.backup.name() + " " + difference + " " + report.getProblem();
     }
 
     private String describeDifference(BackupCustomer copy, CustomerHeader header, List<StoredRecord> expected) {
@@ -121,7 +125,8 @@ final class BackupChecker implements PlacementTracker.MoveListener {
             return "has " + copy.getMatch();
         }
         return Stream.concat(expected.stream(), copy.getRecordsList().stream())
-                .filter(record -> expected.contains(record) != copy.getRecordsList().contains(record))
+                .filter(record ->
+                        expected.contains(record) != copy.getRecordsList().contains(record))
                 .map(record -> (expected.contains(record) ? "lacks " : "has ") + TraceText.describeMessage(record))
                 .findFirst()
                 .orElse(copy.getRecordsList().equals(expected) ? null : "has records in another order");

@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
@@ -154,7 +155,8 @@ final class BackupRestoreChecker {
                 .forEach(record -> restore.addOperationsBuilder()
                         .setType(OperationType.OPERATION_TYPE_PUT)
                         .setKey(record.getKey())
-                        .setValue(record.getValue()));
+                        .setValue(record.getValue())
+                        .setDeadlineMillis(Deadlines.decodeDeadline(record.getExpiresAtMillis())));
         sendRequest(customer.createRequest().setRestoreRecords(restore).build(), response -> {
             cluster.environment.addCount(response.hasPlacement() ? "backup_restores" : "backup_restores_refused", 1);
             if (response.hasPlacement()) {

@@ -277,6 +277,28 @@ enum PlantedBug {
             "setResolvedTime(frontier.resolvedTime())",
             "setResolvedTime(frontier.closedTime())",
             Invariant.FEED),
+    BACKUP_POSITION_BEFORE_EVENTS(
+            "core.backup.BackupShard",
+            "isCheckpointing = true;",
+            "isCheckpointing = true; publishState(state.build());",
+            Invariant.BACKUP),
+    BACKUP_SPLITS_TRANSACTION(
+            "core.backup.RepositoryReader",
+            "Versions.getEffectiveTime(write) <= cut.time()",
+            "false",
+            Invariant.BACKUP),
+    BACKUP_DROPS_NEEDED_VERSION(
+            "core.backup.HistoryCleaner", "hasPassedHorizon || stamp.isBefore(start)", "true", Invariant.BACKUP),
+    BACKUP_NOT_OVERWRITTEN(
+            "core.backup.Repository",
+            "store.apply(digest, next.encode(), erases, mutations);",
+            "store.apply(digest, next.encode().toBuilder().clearGeneration().build(), erases, mutations);",
+            Invariant.ERASURE),
+    UNDONE_KEY_REPLAYED(
+            "core.customer.UndoneWrites",
+            "return writeVersion < restore.getVersion();",
+            "return false;",
+            Invariant.RESTORE),
     RESTORES_MIXED(
             "core.request.RestoreCommand",
             "placement.getEpoch() != part.getPreviousEpoch()",

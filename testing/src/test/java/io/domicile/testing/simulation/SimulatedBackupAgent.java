@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.core.backup.AgentSettings;
 import io.domicile.core.backup.BackupShard;
@@ -18,7 +19,9 @@ import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.server.admin.BackupHealth;
+import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.SegmentStore;
@@ -40,14 +43,15 @@ final class SimulatedBackupAgent {
     final Device device;
     final SimulatedSigner signer;
 
-    /** The feed's responses wait here while it is not null. */
-    List<Runnable> heldResponses;
+    final List<Runnable> heldPages = new ArrayList<>();
+    boolean holdsPagesWithEvents;
 
     private final Cluster cluster;
     private final Environment environment;
     private final Machine machine;
     private final SplittableRandom random;
     private final List<BackupShard> shards = new ArrayList<>();
+    private final List<RecordStore> stores = new ArrayList<>();
     private SimulatedClient client;
     private boolean injectsFaults;
 
@@ -124,6 +128,12 @@ final class SimulatedBackupAgent {
         return customer.build();
     }
 
+    long countStoredRecords(Digest digest) {
+        List<StoredRecord> records = new ArrayList<>();
+        stores.forEach(store -> store.scanRecords(digest, ByteString.EMPTY, null, false, records::add));
+        return records.size();
+    }
+
     void start() {
         if (isRunning()) {
             return;
@@ -146,10 +156,11 @@ final class SimulatedBackupAgent {
                     drawLogUniform(random, 100, 1_500),
                     drawLogUniform(random, 2_000, 100_000),
                     drawLogUniform(random, 100, 20_000));
+            stores.add(SegmentStore.open(disk, cluster.storeSettings));
             shards.add(new BackupShard(
                     settings,
                     new LocalClock(machine.clock, random.split()),
-                    SegmentStore.open(disk, cluster.storeSettings),
+                    stores.getLast(),
                     host,
                     new BackgroundSigner(signer, disk.openQueue("signing")),
                     SimulatedSigner.IN_PLACE_VOLUME));
@@ -162,6 +173,7 @@ final class SimulatedBackupAgent {
             environment.trace(TraceLevel.EVENTS, () -> backup.name() + (losesPower ? " loses power" : " stops"));
             client.stop();
             shards.clear();
+            stores.clear();
             if (losesPower) {
                 device.disk.crash();
             } else {
@@ -227,8 +239,8 @@ final class SimulatedBackupAgent {
         public void sendToPartition(Request request, Consumer<Response> receiver) {
             processClient.submit(request, null, response -> {
                 Runnable delivery = () -> execute(() -> receiver.accept(response));
-                if (heldResponses != null) {
-                    heldResponses.add(delivery);
+                if (holdsPagesWithEvents && response.getChangePage().getEventsCount() > 0) {
+                    heldPages.add(delivery);
                 } else {
                     delivery.run();
                 }
