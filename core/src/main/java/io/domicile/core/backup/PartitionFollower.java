@@ -159,7 +159,6 @@ final class PartitionFollower {
                     .setPosition(ReadChanges.newBuilder().setIncarnation(incarnation))
                     .clearResolvedTime()
                     .clearCompleteTime()
-                    .clearPendingRestorePoint()
                     .build();
             repairDigests.clear();
             repairWindow = null;
@@ -242,25 +241,18 @@ final class PartitionFollower {
         if (next.getEarliestTime() == 0) {
             next.setEarliestTime(Math.max(endTime, next.getCompleteTime()));
         }
-        if (repairDigests.isEmpty()) {
-            advanceRestorePoint(next, endTime);
-            // A long search of the index is followed at once by a short window, which the nodes still have in memory.
+        // Otherwise a short window follows at once, in which few snapshots start.
+        if (repairDigests.isEmpty() && endTime >= next.getCompleteTime()) {
+            advanceRestorePoint(next);
+            // After a long search of the index, the nodes must still have the next window in memory.
             dueMillis = clock.getNowMillis() + (window.getScansIndex() ? 0 : settings.windowMillis());
         }
         progress = next.build();
     }
 
-    /** A time becomes the restore point once the snapshots that were read with it are complete. */
-    private void advanceRestorePoint(PartitionProgress.Builder next, long endTime) {
-        long restorePoint = 0;
-        if (endTime >= next.getCompleteTime()) {
-            restorePoint = next.getResolvedTime();
-            next.clearPendingRestorePoint();
-        } else if (next.getPendingRestorePoint() == 0 || endTime >= next.getPendingCompleteTime()) {
-            restorePoint = next.getPendingRestorePoint();
-            next.setPendingRestorePoint(next.getResolvedTime()).setPendingCompleteTime(next.getCompleteTime());
-        }
-        next.setRestorePoint(Math.max(next.getRestorePoint(), restorePoint));
+    /** Every snapshot so far is complete. */
+    private void advanceRestorePoint(PartitionProgress.Builder next) {
+        next.setRestorePoint(Math.max(next.getRestorePoint(), next.getResolvedTime()));
         // Neither this clock nor those of the nodes can shorten the retention alone.
         long nowTime = Math.min(next.getRestorePoint(), TimeUnit.MILLISECONDS.toMicros(clock.getWallMillis()));
         next.setEarliestTime(Math.max(

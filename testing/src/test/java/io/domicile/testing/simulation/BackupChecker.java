@@ -7,7 +7,6 @@ import io.domicile.core.backup.BackupException;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -219,10 +218,12 @@ final class BackupChecker implements PlacementTracker.MoveListener {
     }
 
     private boolean mayHaveGap(NavigableMap<Long, AppliedHistory.State> states) {
+        long watermarkMillis = states.lastEntry().getValue().header().getWatermarkMillis();
         return states.tailMap(0L, false).values().stream()
                         .anyMatch(state -> state.isClear()
                                 || !Customers.isServed(state.header().getPlacement())
-                                || state.retentionSeconds() < Limits.DEFAULT_FEED_RETENTION_SECONDS)
+                                || state.header().getWatermarkMillis() + state.retentionSeconds() * 1_000L
+                                        <= watermarkMillis)
                 || cluster.nodes.stream()
                         .flatMap(node -> node.listDevices().stream())
                         .anyMatch(device -> device.corrupted);
