@@ -5,12 +5,14 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.storage.RecordStore.IndexEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 
 /** The customers that a merge requests together from one peer, in arrays. It grows until its {@link CopyReceiver} sends it. */
 final class BulkRequest {
     private final RemoteReplica peer;
     private final CopyRequest.Builder request = CopyRequest.newBuilder();
     private final LongArrayList listedSequences = new LongArrayList();
+    private final BitSet copiedCustomers = new BitSet();
     private int answeredCount;
     private boolean isSent;
     private boolean hasEnded;
@@ -49,6 +51,17 @@ final class BulkRequest {
     /** Notes that the last attempt was interrupted after {@code customerCount} answers. */
     void skipCustomers(int customerCount) {
         answeredCount += customerCount;
+    }
+
+    /** Notes that this replica has at least {@code sequence} of the customer at {@code attemptIndex} of the last attempt. */
+    void recordCopy(int attemptIndex, long sequence) {
+        int index = answeredCount + attemptIndex;
+        copiedCustomers.set(index, sequence >= listedSequences.getLong(index));
+    }
+
+    /** Returns whether a copy has delivered the listed sequence number. */
+    boolean isCopied(int index) {
+        return copiedCustomers.get(index);
     }
 
     boolean hasEnded() {

@@ -70,6 +70,13 @@ final class CopyQueue {
         }
     }
 
+    /** See {@link BulkRequest#recordCopy}. */
+    void recordCopy(int attemptIndex, long sequence) {
+        if (isBulkAttempt) {
+            bulkRequests.element().recordCopy(attemptIndex, sequence);
+        }
+    }
+
     /** Unless {@code repeatsRemainder}, it gives up the customers of {@code request} from {@code answeredCount} on. */
     void endAttempt(CopyRequest request, int answeredCount, boolean repeatsRemainder) {
         int customerCount = RequestedCustomers.countCustomers(request);

@@ -268,6 +268,7 @@ final class CopyReceiver {
             partition.getApplier().discardImport(digest);
         } else if (chunk.hasHeader()) {
             partition.getApplier().installImport(digest, chunk.getHeader());
+            queue.recordCopy(answeredCount - 1, chunk.getHeader().getSequence());
         }
         return accepted || chunk.getUnavailable() || chunk.hasHeader();
     }

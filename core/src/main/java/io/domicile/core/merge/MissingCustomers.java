@@ -101,9 +101,9 @@ final class MissingCustomers {
             return false;
         }
         int endIndex = Math.min(checkedCount + limit, request.getCustomerCount());
-        prefetchCustomers(request::getListedEntry, checkedCount, endIndex);
+
         for (; checkedCount < endIndex; checkedCount++) {
-            if (isMissing(request.getListedEntry(checkedCount))) {
+            if (!request.isCopied(checkedCount) && isMissing(request.getListedEntry(checkedCount))) {
                 failed.add(request.getListedEntry(checkedCount));
             }
         }

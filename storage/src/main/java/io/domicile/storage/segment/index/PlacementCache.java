@@ -2,6 +2,7 @@ package io.domicile.storage.segment.index;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Placement;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ final class PlacementCache {
     private static final int CACHE_BYTES_PER_PLACEMENT = 512;
 
     private static final int MAX_SHARED_PLACEMENTS = 4096;
+    private static final int RECENT_SLOT_COUNT = 64;
 
     /** Bounds the unsaved placements that one addition passes. A second one makes up for earlier additions that evicted none. */
     private static final int MAX_SKIPPED_PLACEMENTS = 2;
@@ -30,6 +32,8 @@ final class PlacementCache {
     private final List<Placement> sharedPlacements = new ArrayList<>();
     private final Map<Placement, Integer> sharedIds = new HashMap<>();
     private final HandleTable<OwnedPlacement> ownedPlacements = new HandleTable<>();
+    private final @Nullable Placement[] recentPlacements = new Placement[RECENT_SLOT_COUNT];
+    private final int[] recentIds = new int[RECENT_SLOT_COUNT];
     private int lastEvictedHandle = -1;
     private long chargedBytes;
 
@@ -52,7 +56,7 @@ final class PlacementCache {
 
     /** Returns the placement's id. The customer has no other placement here. */
     int addPlacement(Digest owner, Placement placement) {
-        int sharedId = isShareable(placement) ? findOrAddSharedId(placement) : NO_ID;
+        int sharedId = isShareable(placement) ? findRecentSharedId(placement) : NO_ID;
         if (sharedId != NO_ID) {
             return sharedId;
         }
@@ -68,6 +72,17 @@ final class PlacementCache {
         if (owned != null && owned.owner.equals(owner)) {
             removeOwnedPlacement(getHandle(id), owned);
         }
+    }
+
+    /** An open and a merge pass few objects many times, and comparing their fields would take longer than the rest of an addition. */
+    @SuppressWarnings("ReferenceEquality")
+    private int findRecentSharedId(Placement placement) {
+        int slot = HashCommon.mix(placement.hashCode()) & (RECENT_SLOT_COUNT - 1);
+        if (recentPlacements[slot] != placement) {
+            recentIds[slot] = findOrAddSharedId(placement);
+            recentPlacements[slot] = recentIds[slot] == NO_ID ? null : placement;
+        }
+        return recentIds[slot];
     }
 
     private int findOrAddSharedId(Placement placement) {

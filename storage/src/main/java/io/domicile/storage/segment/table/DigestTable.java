@@ -119,6 +119,10 @@ public final class DigestTable {
     /** Adds an invisible entry with an undefined payload, for a digest that has none. No entry moves. */
     public int addEntry(long digestHigh, long digestLow, int payloadBytes) {
         flagRemovedEntries(digestHigh);
+        if (directory.findBucket(digestHigh) == Directory.NO_ADDRESS) {
+            // Digests are uniform, so a partition that arrives will be as dense as the others.
+            directory.splitEmptyPrefix(digestHigh, getTypicalDepth());
+        }
         int entry = entries.allocateEntry(digestHigh, digestLow, payloadBytes);
         long link = findLink(directory.findOrAddBucket(digestHigh), digestHigh, digestLow);
         memory.putInt(entries.getLinkAddress(entry), memory.getInt(link));

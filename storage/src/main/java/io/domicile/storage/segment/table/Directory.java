@@ -149,6 +149,13 @@ final class Directory {
         setSlots(digestHigh, (depth + 1L) << DEPTH_SHIFT);
     }
 
+    /** Replaces a prefix without a node with all longer ones of {@code depth}, unless it has at least that length. */
+    void splitEmptyPrefix(long digestHigh, int depth) {
+        if (getDepth(getSlot(digestHigh)) < depth) {
+            setSlots(digestHigh, (long) depth << DEPTH_SHIFT);
+        }
+    }
+
     private boolean hasNode(long digestHigh) {
         return (int) getSlot(digestHigh) != 0;
     }
