@@ -12,6 +12,9 @@ final class DiskRejections {
         String finding = switch (reason) {
             case REJECTION_REASON_RETIRED -> "was retired, so receipts count it as destroyed";
             case REJECTION_REASON_OLD_INCARNATION -> "is from before the last 'region recover'";
+            case REJECTION_REASON_CONFLICTING_SEED ->
+                "is from 'backup seed', but its own disk is not, or has a later --at time. One 'region recover'"
+                        + " cannot combine them";
             case UNRECOGNIZED -> "must not be used";
         };
         return ("node %s reports that disk %016x of node %s %s. Start the node with an empty data directory, and keep"

@@ -64,6 +64,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public boolean hasData() {
+        return shard.getComponents().recovery.hasData();
+    }
+
+    @Override
     public void observeHeartbeat(Peer peer, Heartbeat heartbeat) {
         ShardComponents components = shard.getComponents();
         if (peer.getRegion() >= 0) {

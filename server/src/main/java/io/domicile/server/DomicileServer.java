@@ -166,12 +166,7 @@ public final class DomicileServer implements AutoCloseable {
         ClassPreloader.startLinking();
         Logging.configureLog(config.logFile(), config.logLevel());
         NodeSetup setup = new NodeSetup(config, diskDecorator);
-        DataDirectory.Stamp stamp = new DataDirectory.Stamp(
-                setup.topology.clusterId(),
-                setup.location.jurisdiction().name(),
-                setup.node.name(),
-                setup.topology.shardCount());
-        DataDirectory directory = DataDirectory.open(config.createDiskPaths(), stamp, restored);
+        DataDirectory directory = DataDirectory.open(config.createDiskPaths(), setup.createStamp(), restored);
         SettingsFile settingsFile;
         TopologyHolder holder;
         AuditLog auditLog;

@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.Volume;
 import io.domicile.server.NodeConfig.AddressOverride;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.DeviceSchedule;
 import io.domicile.transport.Identity;
@@ -89,6 +90,11 @@ final class NodeSetup {
     /** Returns {@code current} with the addresses at which this node reaches the others. */
     Topology applyDialOverrides(Topology current) {
         return Addresses.applyOverrides(current, getDialOverrides());
+    }
+
+    DataDirectory.Stamp createStamp() {
+        return new DataDirectory.Stamp(
+                topology.clusterId(), location.jurisdiction().name(), node.name(), topology.shardCount());
     }
 
     String describeWrongSecret(String evidence) {

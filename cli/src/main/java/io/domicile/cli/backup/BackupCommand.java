@@ -223,6 +223,14 @@ public final class BackupCommand {
         restorer.restoreCustomers(console, connection);
     }
 
+    @Command(
+            name = "seed",
+            description = "Fill a stopped node's empty data directory from a backup, for 'region recover'.",
+            footer = {"", "It uses the node's own certificate, and can be repeated after an interruption."})
+    void seedNode(@Mixin SeedCommand command) throws IOException {
+        command.seedNode(console);
+    }
+
     private static boolean hasAgent(Router router, String jurisdiction, String name) {
         Predicate<Topology> listsAgent = topology -> topology.findJurisdiction(jurisdiction)
                 .flatMap(map -> map.findBackup(name))

@@ -51,7 +51,7 @@ public final class BackupClient implements AutoCloseable {
     private final TlsContexts tls;
     private final EventLoopGroup loops;
 
-    /** {@code files} are those of an admin of the agent's jurisdiction. */
+    /** {@code files} are those of an admin or a node of the agent's jurisdiction. */
     public BackupClient(Topology topology, Topology.Backup backup, CredentialFiles files) {
         this.topology = topology;
         this.backup = backup;
@@ -68,10 +68,19 @@ public final class BackupClient implements AutoCloseable {
             router.getClient(jurisdiction);
             backups = listAgents(router, jurisdiction, name);
         }
-        CommandException failure = CommandException.createInvalidArgument("jurisdiction " + jurisdiction
-                + " has no backup agent" + (name == null ? "; run 'backup add'" : " named '" + name + "'"));
+        CommandException.requireArgument(
+                !backups.isEmpty(),
+                "jurisdiction " + jurisdiction + " has no backup agent"
+                        + (name == null ? "; run 'backup add'" : " named '" + name + "'"));
+        return connectFirstAgent(router.getTopology(), backups, router.getCredentials(jurisdiction));
+    }
+
+    /** Connects to the first of {@code backups} that answers. The list is not empty. */
+    public static BackupClient connectFirstAgent(
+            Topology topology, List<Topology.Backup> backups, CredentialFiles files) {
+        CommandException failure = null;
         for (Topology.Backup backup : backups) {
-            BackupClient client = new BackupClient(router.getTopology(), backup, router.getCredentials(jurisdiction));
+            BackupClient client = new BackupClient(topology, backup, files);
             try {
                 client.fetchReport();
                 return client;
@@ -80,7 +89,7 @@ public final class BackupClient implements AutoCloseable {
                 failure = e;
             }
         }
-        throw failure;
+        throw Objects.requireNonNull(failure);
     }
 
     public String getName() {
@@ -159,7 +168,12 @@ public final class BackupClient implements AutoCloseable {
     }
 
     private static List<Topology.Backup> listAgents(Router router, String jurisdiction, @Nullable String name) {
-        return router.getTopology().findJurisdiction(jurisdiction).orElseThrow().listActiveBackups().stream()
+        return listAgents(router.getTopology().findJurisdiction(jurisdiction).orElseThrow(), name);
+    }
+
+    /** Lists the active agents of {@code map}, or only the one called {@code name}. */
+    public static List<Topology.Backup> listAgents(Topology.Jurisdiction map, @Nullable String name) {
+        return map.listActiveBackups().stream()
                 .filter(backup -> name == null || backup.name().equals(name))
                 .toList();
     }

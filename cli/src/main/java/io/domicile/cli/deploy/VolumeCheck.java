@@ -17,7 +17,7 @@ public final class VolumeCheck {
     private VolumeCheck() {}
 
     /** Accepts any volume for an existing data directory and for a local cluster. Their receipts state the volume. */
-    static void requireErasableVolume(Path configFile) throws IOException {
+    public static void requireErasableVolume(Path configFile) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
         if (DataDirectory.readDiskId(config.dataDirectory()).isEmpty()) {
             requireErasableVolume(configFile, config.dataDirectory(), config.topologyFile());

@@ -1,12 +1,15 @@
 package io.domicile.cli.local;
 
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.deploy.BackupInstaller;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -26,7 +29,7 @@ record LocalBackups(ClusterDirectory directory, LocalSettings settings) {
         if (!map.listActiveBackups().isEmpty()) {
             return map.listActiveBackups().getFirst().name();
         }
-        return new BackupInstaller(directory, settings.getStoreMemoryMib(), AgentProcess.LOG_FILE)
+        String name = new BackupInstaller(directory, settings.getStoreMemoryMib(), AgentProcess.LOG_FILE)
                 .addBackup(
                         jurisdiction + "-backup-" + map.backups().size(),
                         map.regions().getLast().name(),
@@ -34,6 +37,17 @@ record LocalBackups(ClusterDirectory directory, LocalSettings settings) {
                         LocalTopology.findUnusedPorts(topology),
                         retention)
                 .name();
+        // 'backup seed' finds the agent in the node's own file.
+        Topology updated = ClusterDirectory.open(directory.root()).topology();
+        for (Topology.Region region : map.regions()) {
+            for (Topology.Node node : region.nodes()) {
+                Path file = directory.getNodeDirectory(node).resolve(ClusterDirectory.TOPOLOGY_FILE);
+                if (Files.exists(file)) {
+                    CommandFiles.writeJson(file, updated);
+                }
+            }
+        }
+        return name;
     }
 
     boolean hasAgent(String name) {

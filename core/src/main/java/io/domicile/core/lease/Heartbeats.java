@@ -51,6 +51,9 @@ public final class Heartbeats {
         /** A peer has answered a heartbeat of this session, with the incarnations that it has and knows. */
         void observeIncarnations(Peer peer, RecoveryIdentity identity, HeartbeatReply reply);
 
+        /** Returns whether the shard has a customer or a log entry. */
+        boolean hasData();
+
         /** A peer has sent its wall clock, and perhaps a request for ticks. */
         void observeHeartbeat(Peer peer, Heartbeat heartbeat);
 
@@ -284,6 +287,8 @@ public final class Heartbeats {
                 .putAllForeignIncarnations(incarnations.getForeign())
                 .setHighestIncarnation(incarnations.getHighest())
                 .addAllRecoveryIds(incarnations.getCurrentIdentity().recoveryIds())
+                .setSeedTime(incarnations.getSeedTime())
+                .setHasData(listener.hasData())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
                 .setUtilizationPercent(utilization.getPercent())
@@ -316,6 +321,14 @@ public final class Heartbeats {
         RecoveryIdentity identity = new RecoveryIdentity(frame.getIncarnation(), reply.getRecoveryIdsList());
         listener.observeIncarnations(from, identity, reply);
         if (!identity.isSameRecovery(incarnations.getCurrentIdentity())) {
+            return;
+        }
+        // A seed has the sequence numbers of newer records, so no merge could tell it from other data.
+        long seedTime = incarnations.getSeedTime();
+        if (reply.getSeedTime() != seedTime && reply.getHasData() && listener.hasData()) {
+            if (seedTime != 0 && (reply.getSeedTime() == 0 || reply.getSeedTime() > seedTime)) {
+                listener.rejectDisk(from, RejectionReason.REJECTION_REASON_CONFLICTING_SEED);
+            }
             return;
         }
         if (frame.getSession() != from.getSession() && reply.getRound() > link.sessionRound) {

@@ -52,6 +52,11 @@ public final class Incarnations {
         return new RecoveryIdentity(state.getOrdered(), state.getOrderedRecoveryIdsList());
     }
 
+    /** Returns the time of the backup that this disk holds until its first recovery, or 0. */
+    public long getSeedTime() {
+        return state.getSeedTime();
+    }
+
     /** Returns the highest incarnation that any jurisdiction is known to have started. */
     public int getHighest() {
         return Math.max(state.getHighest(), state.getCurrent());
@@ -103,6 +108,7 @@ public final class Incarnations {
     public void start(int incarnation) {
         IncarnationState.Builder next = state.toBuilder()
                 .setCurrent(incarnation)
+                .clearSeedTime()
                 .clearRecoveryIds()
                 .addAllRecoveryIds(startingRecoveryIds)
                 .clearPlans()

@@ -41,6 +41,9 @@ final class Device {
     /** The customers on the originals from which this disk was restored. An original has the same disk id. */
     int originalCustomerMask;
 
+    /** {@code backup seed} has written to it. */
+    boolean isSeeded;
+
     /** The operator has not destroyed the last of those originals yet. */
     boolean hasLiveOriginal;
 

@@ -323,9 +323,12 @@ final class SimulatedNode implements DiskListener {
 
     @Override
     public void handleRejectedDisk(String reason) {
-        boolean isOutdated = reason.contains("region recover");
+        boolean isConflictingSeed = reason.contains("backup seed");
+        boolean isOutdated = reason.contains("region recover") && !isConflictingSeed;
         Environment.require(
-                device.retired || isOutdated, Invariant.PROTOCOL, () -> device + " is not retired, but " + reason);
+                device.retired || isOutdated || (isConflictingSeed && device.isSeeded),
+                Invariant.PROTOCOL,
+                () -> device + " is not retired, but " + reason);
         if (rejectionReason == null) {
             rejectionReason = reason;
             environment.events.scheduleNanos(0, () -> {

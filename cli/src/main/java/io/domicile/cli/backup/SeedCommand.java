@@ -1,0 +1,140 @@
+package io.domicile.cli.backup;
+
+import io.domicile.cli.connection.AgentOption;
+import io.domicile.cli.connection.BackupClient;
+import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.Console;
+import io.domicile.cli.console.HybridTimeConverter;
+import io.domicile.cli.console.ProgressThrottle;
+import io.domicile.cli.deploy.FirstStart;
+import io.domicile.cli.deploy.VolumeCheck;
+import io.domicile.cli.directory.CredentialFiles;
+import io.domicile.core.backup.BackupException;
+import io.domicile.core.backup.ShardSeeder;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupPage;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.server.NodeConfig;
+import io.domicile.server.NodeSeeder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the work of {@code backup seed}. A picocli mixin. */
+final class SeedCommand {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The stopped node's node.json.")
+    private Path configFile;
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            converter = HybridTimeConverter.class,
+            description = "The same for all nodes. Default: the backup's restore point.")
+    private @Nullable Long requestedTime;
+
+    @Mixin
+    private AgentOption agent;
+
+    private long readBytes;
+
+    private record Result(
+            String node,
+            String agent,
+            String time,
+            long customerCount,
+            long laterCustomerCount,
+            long earlierCustomerCount,
+            long lostCustomerCount) {}
+
+    void seedNode(Console console) throws IOException {
+        NodeConfig config = NodeConfig.read(configFile);
+        NodeSeeder seeder = new NodeSeeder(config);
+        VolumeCheck.requireErasableVolume(configFile);
+        try (BackupClient backup = connectAgent(seeder, config)) {
+            long time =
+                    requestedTime != null ? requestedTime : backup.fetchReport().getRestorePoint();
+            requireTime(backup, seeder.getTopology(), time);
+            ShardSeeder.Counts counts = copyCustomers(seeder, time, backup, console);
+            new FirstStart(configFile).prepareDataDirectory(/* bootstrap= */ false, /* restored= */ true);
+            Result result = new Result(
+                    config.node(),
+                    backup.getName(),
+                    HybridTimes.formatTime(time),
+                    counts.exactCount() + counts.laterCount() + counts.earlierCount(),
+                    counts.laterCount(),
+                    counts.earlierCount(),
+                    counts.lostCount());
+            console.printResult(result, () -> formatResult(result));
+        }
+    }
+
+    private BackupClient connectAgent(NodeSeeder seeder, NodeConfig config) {
+        List<Topology.Backup> backups = BackupClient.listAgents(seeder.getJurisdiction(), agent.name);
+        CommandException.requireArgument(
+                !backups.isEmpty(),
+                config.topologyFile() + " lists no backup agent" + (agent.name == null ? "" : " named " + agent.name)
+                        + "; replace that file with cluster.json of the cluster directory");
+        return BackupClient.connectFirstAgent(
+                seeder.getTopology(),
+                backups,
+                new CredentialFiles(config.caFile(), config.certFile(), config.keyFile()));
+    }
+
+    /** The agent refuses a time that any partition lacks, before the data directory is bound to it. */
+    private static void requireTime(BackupClient backup, Topology topology, long time) {
+        for (int partition = 0; partition < topology.partitionCount(); partition++) {
+            Digest first = topology.getFirstDigest(partition);
+            backup.readPage(BackupQuery.newBuilder()
+                    .setTime(time)
+                    .setDigestHigh(first.high())
+                    .setDigestLow(first.low())
+                    .setLastDigestHigh(first.high())
+                    .setLastDigestLow(first.low())
+                    .build());
+        }
+    }
+
+    private ShardSeeder.Counts copyCustomers(NodeSeeder seeder, long time, BackupClient backup, Console console) {
+        ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
+        Function<BackupQuery, BackupPage> reader = query -> {
+            BackupPage page = backup.readPage(query);
+            reportPage(page, throttle);
+            return page;
+        };
+        try {
+            return seeder.seedNode(time, reader);
+        } catch (BackupException e) {
+            throw new CommandException(
+                    e.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT
+                            ? CommandException.INVALID_ARGUMENT
+                            : CommandException.UNAVAILABLE,
+                    String.valueOf(e.getMessage()),
+                    e);
+        }
+    }
+
+    private synchronized void reportPage(BackupPage page, ProgressThrottle throttle) {
+        readBytes += page.getSerializedSize();
+        throttle.reportProgress(() -> "read " + (readBytes >> 20) + " MiB");
+    }
+
+    private static String formatResult(Result result) {
+        return """
+                Seeded %s with %d customers as of %s.
+                %d were created or arrived later, %d have an earlier state because of a gap in the backup, and %d more are lost.
+                Seed the other nodes with the same --at, start all nodes, and run 'region recover'.""".formatted(
+                        result.node(),
+                        result.customerCount(),
+                        result.time(),
+                        result.laterCustomerCount(),
+                        result.earlierCustomerCount(),
+                        result.lostCustomerCount());
+    }
+}

@@ -1,0 +1,47 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.customer.Moves;
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a seed's header from the newest one of the backup. It never claims records that the backup lacks. */
+final class SeedHeaders {
+    private SeedHeaders() {}
+
+    /** Returns null for a resident whom a recovery has forgotten since. {@code customer} is a first part. */
+    static @Nullable CustomerHeader createHeader(BackupCustomer customer) {
+        CustomerHeader newest = customer.getHeader();
+        CustomerHeader.Builder header =
+                newest.toBuilder().clearFirstDeadlineMillis().clearJournalExpiryMillis();
+        Placement.Builder placement = header.getPlacementBuilder();
+        Residence residence = placement.getResidence();
+        if (Customers.isResident(newest)) {
+            if (customer.getIncarnation() < customer.getPartitionIncarnation()) {
+                return null;
+            } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
+                placement.setArrivalAttempt(Moves.getArrivalAttempt(newest.getGeneration(), placement));
+                Quarantine.clearMark(placement)
+                        .setResidence(Residence.RESIDENCE_ABSENT)
+                        .setLost(true);
+                header.setGeneration(newest.getGeneration() + 1);
+            }
+        } else if (residence == Residence.RESIDENCE_STAGING || residence == Residence.RESIDENCE_PREPARED) {
+            // Without a stream, the source must send all records again.
+            placement
+                    .setResidence(Residence.RESIDENCE_STAGING)
+                    .clearStream()
+                    .clearNextChunk()
+                    .clearResumedStream();
+            header.clearLatestRequestMillis();
+        } else if (Quarantine.isDuplicate(placement)) {
+            Quarantine.clearMark(placement);
+        }
+        return header.build();
+    }
+}
