@@ -27,6 +27,9 @@ released. Border links now have no such check: the witnesses distrust the disks,
 **A guard for `node set-address` was dropped.** It demanded a live quorum in the other regions. But the command already refuses a node that answers, so it can
 take nothing down, and the guard would have blocked the repair of two nodes that had both moved.
 
+**A survey took a handover for an outage.** Just after the last restart, `upgrade status` once reported that a jurisdiction did not serve. Its catalog had no leader in that survey,
+probably during a handover. The commands now repeat such a survey for 10 s.
+
 **An only founder has no witnessed erasures from before its first addition.** So a serving added jurisdiction proves nothing about them, and the recovery still
 asks for receipts or audit logs.
 

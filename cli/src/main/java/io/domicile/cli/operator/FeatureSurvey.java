@@ -31,10 +31,11 @@ record FeatureSurvey(
         Map<Integer, List<ShardStatus>> statuses,
         List<String> problems) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROLLOUT_TIMEOUT = Duration.ofMinutes(2);
 
     static FeatureSurvey fetchSurvey(Router router) {
-        List<JurisdictionReports> all = JurisdictionReports.fetchAll(router, router.listJurisdictions());
+        List<JurisdictionReports> all = fetchReports(router);
         Topology topology = router.getTopology();
         Map<Integer, List<ShardStatus>> statuses = new HashMap<>();
         List<String> problems = new ArrayList<>();
@@ -58,6 +59,19 @@ record FeatureSurvey(
             problems.add("cluster.json lacks " + listed.describeLack(deployed) + ", which a node has");
         }
         return survey;
+    }
+
+    /** A group has no leader while it is handed over, which follows every restart. */
+    private static List<JurisdictionReports> fetchReports(Router router) {
+        List<JurisdictionReports> all = new ArrayList<>();
+        Polling.waitUntil(HANDOVER_TIMEOUT, POLL_INTERVAL, () -> {
+            all.clear();
+            all.addAll(JurisdictionReports.fetchAll(router, router.listJurisdictions()));
+            return all.stream()
+                    .allMatch(each ->
+                            each.connectionError() != null || each.health().catalogAvailable());
+        });
+        return all;
     }
 
     /** Makes {@code target} active in every jurisdiction. A repeat completes an interrupted call. */
