@@ -60,6 +60,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [A recovery refuses to guess the lost history](recovery-attestation.md)
 - [Quarantine](quarantine.md)
 - [The runbook, carried out](runbook.md)
+- [Backups](backups.md)
+- [Seeding a jurisdiction from its backup](backup-seed.md)
 
 ## Features
 
@@ -95,6 +97,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Overload, hot customers and the loop's scheduler](overload.md)
 - [What the fixes cost the main job](cost-of-fixes.md)
 - [Comparing with RheaKV and etcd](comparison.md)
+- [Figures of earlier releases](earlier-figures.md)
 
 ## Scale
 
