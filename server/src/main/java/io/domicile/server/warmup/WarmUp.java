@@ -67,6 +67,8 @@ public final class WarmUp implements AutoCloseable {
             }
             serveRequests();
         }
+        // A shard's first tick builds its status.
+        nodes.forEach(MemoryNode::getStatus);
     }
 
     private void serveRequests() {
