@@ -73,7 +73,8 @@ class MergeTest {
             script.runForMillis(500);
             replica.holdDown(false);
             writeValues(script, changedCustomers);
-            script.runForMillis(500);
+            // A leader keeps recent entries in memory until no follower has advanced for 1 s.
+            script.runForMillis(1_500);
             script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
                     200_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
             replica.release();
