@@ -22,7 +22,20 @@ Samples are those of the reader in a 22 s profile at 1 ms. The runs were not alt
 | Key lookups, and ticks aligned by wall time | 2,509 | 128, 241 ms |
 | Also cached ids, and windows of at least 50 ms | 1,625 | 112, 179 ms |
 
-Key lookups alone gained nothing, because the lookup of the id then sorted the unsaved changes. No run had the feed disabled, so its cost in CPU time and device bytes is unknown.
+Key lookups alone gained nothing, because the lookup of the id then sorted the unsaved changes.
+
+Later runs compared the feed with none, at 20,000 operations/s and 20,000 customers. Nodes, generator and other jobs shared four cores.
+
+| Pair | Server CPU without; with one consumer | Lag p50, p99 |
+|---|---|---|
+| 30 s | 38.6 s; 42.3 s | 132, 276 ms |
+| 50 s | 59.4 s; 50.5 s | 152, 286 ms |
+
+The other jobs changed the figures more than the feed did, so neither pair measures its cost, and the device's counters included those jobs. In the profile of the node that served the
+consumer, the reader had 851 of the shard's 4,999 samples, the journal's encoding 95 and the ticks 12. The other two nodes have no reader.
+
+Two leads remain. A lookup of a journal record sorts the customer's unsaved changes, although the record is in the newest of them: 262 of the 851 samples. And each journal record
+counts as shadowed when it is written, so it brings forward a merge of the customer's oldest run, which cannot drop it before the retention has passed.
 
 ## One time for a jurisdiction
 

@@ -137,11 +137,7 @@ public final class Moves {
     /** The only decision point: the customer leaves, and the new generation fences every older content. */
     public static Change.Builder commit(Change.Builder change, Placement placement, Move move) {
         long epoch = placement.getEpoch() + 1;
-        change.setClear(true)
-                .clearMutations()
-                .getHeaderBuilder()
-                .setGeneration(move.getAttempt())
-                .clearFirstDeadlineMillis();
+        change.setClear(true).clearMutations().getHeaderBuilder().setGeneration(move.getAttempt());
         return putMove(
                 change,
                 Quarantine.clearMark(placement.toBuilder())

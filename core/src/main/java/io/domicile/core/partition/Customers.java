@@ -385,6 +385,10 @@ public final class Customers {
     /** Like {@link #apply}, but also stores the journal record that {@code committed} asks for. */
     void applyWithJournal(HeaderView previous, ChangeView committed) {
         committed.getHeader().setJournalExpiryMillis(JournalWriter.computeExpiryMillis(previous, committed));
+        if (committed.isClear() && !committed.hasMutations()) {
+            // No leader would ever raise the deadline of a tombstone, so it would start every pass of the sweeper.
+            committed.getHeader().setFirstDeadlineMillis(0);
+        }
         if (committed.getJournalRetentionSeconds() == 0) {
             apply(committed);
         } else {

@@ -139,6 +139,26 @@ class ExpiryTest {
     }
 
     @Test
+    void keepsNoDeadlineInTombstoneOfAbortedMove() {
+        runWithFeed(900, (script, _) -> {
+            PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+            script.await(script.startUnrecordedCall(
+                    script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_PUT, "key")
+                            .setTtlSeconds(600))));
+            int attempt = script.startMove(EU, US);
+            script.waitUntil(() -> tracker.getLatestHeader(US) != null
+                    && tracker.getLatestHeader(US).getFirstDeadlineMillis() != 0);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            script.abortMove(EU, attempt);
+            script.healLinks();
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+
+            assertThat(tracker.getLatestHeader(US).getFirstDeadlineMillis()).isZero();
+        });
+    }
+
+    @Test
     void expiresJournalOfIdleCustomerAlsoAcrossRestart() {
         runWithFeed(10, (script, _) -> {
             Request changes = script.customer
