@@ -34,7 +34,16 @@ Later runs compared the feed with none, at 20,000 operations/s and 20,000 custom
 The other jobs changed the figures more than the feed did, so neither pair measures its cost, and the device's counters included those jobs. In the profile of the node that served the
 consumer, the reader had 851 of the shard's 4,999 samples, the journal's encoding 95 and the ticks 12. The other two nodes have no reader.
 
-Two leads remain. A lookup of a journal record sorts the customer's unsaved changes, although the record is in the newest of them: 262 of the 851 samples. And each journal record
+One pair on a quiet machine, at 300,000 operations/s, is in [Performance](../docs/performance.md#change-feed). The whole servers used 16.6 and 17.0 cores, but spinning loops hide the cost there.
+Device bytes rose by 47%, or 660 bytes per write and replica. The run was shorter than the retention, so no journal record had expired. These options were estimated, and none was built:
+
+| Option | Estimate |
+|---|---|
+| No value in the journal for a put of a new key | About a sixth of the journal. A later overwrite would have to carry the old value. |
+| No merges for journal records that have not expired | At best 32% instead of 47%, and nothing once the retention has passed |
+| Serving changes from the retained log | No second copy, so it is the only option that can reach 20%. A replica that has merged has a hole in its log, and readers of one customer would need the log's index. |
+
+Two leads remain in the present design. A lookup of a journal record sorts the customer's unsaved changes, although the record is in the newest of them: 262 of the 851 samples. And each journal record
 counts as shadowed when it is written, so it brings forward a merge of the customer's oldest run, which cannot drop it before the retention has passed.
 
 ## One time for a jurisdiction
