@@ -44,6 +44,52 @@ restart, and a peer frame of 228 ms in the other.
 `scale-long-outage`, both workloads with a second failure, and the limit of `rebuild` have not been run. `scale-clients` ran only with
 20,000 customers at 1,000 operations/s on a shared machine, and failed with 1.8 extra requests per operation.
 
+## The workloads on 0.4.0
+
+All runs here had one shard per node and heaps of 2 GiB, and shared a 32-core machine with other work, at a load average of 50 to 200. None had a violation or a miss.
+
+| Workload | Commit | Runs | Result |
+|---|---|---|---|
+| `scale-slow-node` | `a668af68` | 1 | Passed: p99 was normal after 6.0 s. |
+| `scale-clients` | `a668af68` | 1 | Passed: 0.012 extra requests per operation. |
+| `scale-memory` | `a668af68` | 1 | Passed: 86 B of index and 73 B of heap per customer. |
+
+### Adding and draining
+
+Each row is one run, and includes the changes above it. Only the last passed. Adding took 30 to 61 s, and draining 21 to 52 s.
+
+| Change | Steal | Longest steps of the measured time, in ms of CPU time | Cause |
+|---|---|---|---|
+| None (`a668af68`) | 3.4 | Imports 73, checkpoints 60, listings 14, a flush 18 | |
+| None; with a profiler | 0.1 | Imports 31, the first tick 17, a checkpoint 16, listings 13 | The new process linked lambdas and interpreted its code. A listing encoded 8,192 customers in one step. |
+| A rebuild in memory precedes the real one; listings are encoded in slices | 0.05 | One flush, 21 | The queue of changed customers, an `ArrayDeque` of up to a million references, grew. We inferred this from the code, and from steps of 12 to 27 ms on every node during every load. |
+| That queue has chunks | 0.9 | The first tick 13, one import 42 | |
+| The same, with larger checkpoint steps | 1.2 | The first tick 15, two imports 51 and 43, two others 11 | The first tick builds the shard's status, whose code was not linked yet. |
+| The warm-up builds a status (`3f467235`) | 0.3 | At most 10 | |
+
+The warm-up delays the start of a node with an empty or distrusted disk by about 4 s. **The cause of the single imports of 40 to 50 ms is unknown,** so one pass does not show that
+they are gone. We suspect the first touch of a huge page of the index. No run had an election, except the profiled one: a node died 2 s after the profiler was attached, without a message.
+
+A spinning loop without events counts its spin as a step `sockets` of 10 ms. That appeared only outside the measured time.
+
+### A long outage
+
+The returning node must apply 6.4 M entries, nearly each for another customer. Rows with a `*` put as many into an outage of 120 s. Each row is one run.
+
+| Build | Listens after, s | Entries applied per second | Caught up after, s (limit 60) |
+|---|---|---|---|
+| `a668af68` | 17 | Not sampled | Over 75 |
+| The same * | About 17 | 110,000 | About 75 |
+| Checkpoint steps of 1,024 customers in place of 256 * | 16 | 120,000 | About 69 |
+| Also a faster open, and writebacks of 2 MiB (`5ded7b25`) | 12 | 65,000 to 95,000 | About 80. All processes of the machine, the generator included, also stalled for 3.5 s. |
+
+The checkpoint is the bound: unsaved changes stay at two checkpoint sizes, where a follower stops applying its backlog. The store's thread and the loop take turns, and ran for
+35% and 11% of the time. The process waited for a core for 60% of the time, and read nothing from the disk. We had guessed that the handovers between the threads,
+and then the device, were the limit; larger steps and writebacks gained little or nothing here. Overlapping the two threads is not built.
+
+The pacer's 40 s began when the node listened, so a start of over 20 s could never meet the limit. A follower now reports the duration of its start, and the schedule shrinks by it.
+A start of up to 4 s, as in `bank` on one machine, changes nothing. That change has no measured gain of its own.
+
 ## A short `bank`
 
 300,000 operations/s on 150,000 customers: 40 s of warm-up and 40 s measured, with `eu-1` paused at 15 s and restarted at 25 s.

@@ -31,6 +31,7 @@ import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Connection;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -176,9 +177,11 @@ final class ShardRunner implements ShardInput {
     /** Starts the shard and its timer. */
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
     void start(DiskListener listener) {
+        long uptimeMillis = ManagementFactory.getRuntimeMXBean().getUptime();
         postEvent(() -> {
             TimeSlices.requestTimeSlice(TIME_SLICE);
             cpuPinner.pinShardThread(shardIndex);
+            shard.setStartupMillis(uptimeMillis);
             shard.start(listener);
             hasTrustedReplica = shard.hasTrustedReplica();
             // A fixed rate would run a burst of ticks after a pause.

@@ -297,6 +297,7 @@ public final class Heartbeats {
                 .setHasStalledWrites(health.hasStalledWrites())
                 .setHasSlowCheckpoints(health.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
+                .setStartupMillis(health.getStartupMillis())
                 .setMinLogPriority(health.getMinLogPriority().level);
         shedder.writeDelays(reply);
         if (from.acceptFrame(frame)

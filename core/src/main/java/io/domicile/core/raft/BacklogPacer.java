@@ -11,6 +11,11 @@ final class BacklogPacer {
     /** The follower has its backlog after this time, however few new entries there are. */
     private static final long MAX_DURATION_MILLIS = 40_000;
 
+    /** It also has it this long after the start of its process, unless that leaves less than {@link #MIN_DURATION_MILLIS}. */
+    private static final long MAX_RETURN_MILLIS = 44_000;
+
+    private static final long MIN_DURATION_MILLIS = 20_000;
+
     /** An append has this fraction of a chunk: each also costs a reply and two frames, and a larger one delays requests. */
     private static final int APPEND_DIVISOR = 12;
 
@@ -20,6 +25,7 @@ final class BacklogPacer {
     private boolean deferred;
     private long deferredSinceMillis = NOT_STARTED;
     private long deadlineMillis = NOT_STARTED;
+    private long durationMillis = MAX_DURATION_MILLIS;
     private double bytesPerMilli;
     private double creditBytes;
 
@@ -31,6 +37,11 @@ final class BacklogPacer {
     void setDeferred(boolean newDeferred) {
         deferred = newDeferred;
         deferredSinceMillis = deferred ? deferredSinceMillis : NOT_STARTED;
+    }
+
+    /** Shortens the next schedule by the time that the follower's process took to start. */
+    void setStartupMillis(long startupMillis) {
+        durationMillis = Math.clamp(MAX_RETURN_MILLIS - startupMillis, MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
     }
 
     /**
@@ -45,7 +56,7 @@ final class BacklogPacer {
 
         if (deadlineMillis == NOT_STARTED) {
             bytesPerMilli = Math.max(
-                    (double) backlogBytes / MAX_DURATION_MILLIS, (double) settings.minCatchUpBytesPerSecond() / 1_000);
+                    (double) backlogBytes / durationMillis, (double) settings.minCatchUpBytesPerSecond() / 1_000);
             deadlineMillis = nowMillis + (long) ((double) backlogBytes / bytesPerMilli);
             creditBytes = 0;
         }

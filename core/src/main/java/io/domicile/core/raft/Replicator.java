@@ -329,6 +329,7 @@ final class Replicator {
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         pacer.setDeferred(reply.getBacklogDeferred());
+        pacer.setStartupMillis(heartbeat.getStartupMillis());
         returning = heartbeat.getReceivesBacklog() || heartbeat.getSlow();
         warmingUp = reply.getWarmingUp();
         needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();

@@ -42,6 +42,7 @@ public final class ShardHealth {
     private long lagExpiryMillis = Long.MIN_VALUE;
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
+    private long startupMillis;
     private boolean busy;
     private boolean slow;
     private boolean shuttingDown;
@@ -163,6 +164,15 @@ public final class ShardHealth {
 
     public void setSlow(boolean isSlow) {
         slow = isSlow;
+    }
+
+    /** Returns the time from the start of the process until the shard ran, or 0 if the host has not set it. */
+    public long getStartupMillis() {
+        return startupMillis;
+    }
+
+    public void setStartupMillis(long millis) {
+        startupMillis = millis;
     }
 
     public boolean isShuttingDown() {
