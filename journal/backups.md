@@ -39,3 +39,9 @@ Otherwise a short window follows at once. The cause was inferred from the code, 
 Three scripted tests first missed their planted bugs. The next window's departure erased a late page before any checkpoint. An erasure's notice gave
 the destination a header, which a move to a third jurisdiction does not. And a recovery raises the generation above the backup's only after an earlier
 tombstone.
+
+## Purges
+
+A purge raises the generation of a resident. Erasing on its request would remove the customer's only backup, for as long as the agent lags or its volume is
+full. So that request waits until the feed has brought the new header. The snapshot follows in the same page or in the next window, and the customer is in
+no backup between the two.

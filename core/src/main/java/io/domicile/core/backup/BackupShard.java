@@ -152,6 +152,12 @@ public final class BackupShard {
         Digest last = Collections.min(List.of(
                 new Digest(query.getLastDigestHigh(), query.getLastDigestLow()),
                 topology.getLastDigest(progress.getPartition())));
+        if (last.compareTo(first) < 0
+                || (query.hasPosition()
+                        && Versions.isBefore(query.getPosition().getNextKey(), Versions.FIRST_RECORD))) {
+            throw new BackupException(
+                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "the query has an empty range or a malformed position");
+        }
         return new RepositoryReader(repository, query, progress, settings.pageBytes()).readPage(last);
     }
 

@@ -1,5 +1,7 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.customer.Moves;
+import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Statements;
 import io.domicile.core.time.LocalClock;
@@ -11,8 +13,10 @@ import io.domicile.protocol.wire.BackupErasures;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.CertificateState;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.ExchangeErasures;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
@@ -20,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * An agent's side of erasure, which does not depend on its position in the feed. It polls the nodes for decided moves, stores each
+ * An agent's side of erasure, which for a departure does not depend on its position in the feed. It polls the nodes for decided moves, stores each
  * tombstone, purges, and signs. It keeps no durable state: a leader asks again until it has the statement.
  */
 final class ErasurePoller {
@@ -54,6 +59,7 @@ final class ErasurePoller {
     private final Consumer<Digest> onTombstone;
     private final Map<Integer, NodeState> nodesById = new HashMap<>();
     private final Set<Job> openJobs = new HashSet<>();
+    private final Map<Job, Runnable> deferredPurges = new LinkedHashMap<>();
     private List<Job> unpurgedJobs = new ArrayList<>();
 
     /** The erasure count when the last purge started. It is -1 at first, because a crash may have interrupted a purge. */
@@ -63,6 +69,7 @@ final class ErasurePoller {
     private int openPurgeCount;
 
     private long nextPurgeMillis;
+    private long nextRetryMillis;
     private boolean isRetired;
 
     /** {@code onTombstone} drops whatever other objects retain of a customer. */
@@ -104,6 +111,12 @@ final class ErasurePoller {
                 }
             }
         }
+        if (nowMillis >= nextRetryMillis) {
+            nextRetryMillis = nowMillis + POLL_MILLIS;
+            List<Runnable> retries = List.copyOf(deferredPurges.values());
+            deferredPurges.clear();
+            retries.forEach(Runnable::run);
+        }
         if (nowMillis >= nextPurgeMillis && (!unpurgedJobs.isEmpty() || repository.getErasureCount() != startedCount)) {
             startPurge();
         }
@@ -135,13 +148,28 @@ final class ErasurePoller {
 
     private void startJob(int nodeId, int incarnation, BackupErasure request) {
         Job job = new Job(nodeId, CustomerUpdate.getDigest(request.getCustomer()), request.getAttempt());
-        if (openJobs.size() < MAX_JOB_COUNT
-                && repository.tryWriteTombstone(
+        if (openJobs.size() + deferredPurges.size() >= MAX_JOB_COUNT) {
+            return;
+        } else if (awaitsFeed(job, incarnation, request.getCustomer().getHeader())) {
+            deferredPurges.put(job, () -> startJob(nodeId, incarnation, request));
+        } else if (repository.tryWriteTombstone(
                         job.digest, incarnation, request.getCustomer().getHeader())
                 && openJobs.add(job)) {
             onTombstone.accept(job.digest);
             unpurgedJobs.add(job);
         }
+    }
+
+    /** A customer's purge erases the only backup of a resident. So it waits for the feed, which also brings the next snapshot. */
+    private boolean awaitsFeed(Job job, int incarnation, CustomerHeader header) {
+        Move move = Moves.find(header.getPlacement(), job.attempt);
+        StoredHeader stored = repository.readHeader(job.digest);
+        return move != null
+                && move.getPurge()
+                && Customers.isResident(header)
+                && stored.mayHaveHistory()
+                && stored.incarnation() == incarnation
+                && stored.source().getGeneration() < header.getGeneration();
     }
 
     private void startPurge() {

@@ -72,7 +72,12 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
     }
 
     StoredHeader eraseHistory() {
-        return new StoredHeader(source, incarnation, storeGeneration + 1, false);
+        // A scan of the files takes the header with the highest sequence number for the newest.
+        return new StoredHeader(
+                source.toBuilder().setSequence(source.getSequence() + 1).build(),
+                incarnation,
+                storeGeneration + 1,
+                false);
     }
 
     StoredHeader withOpenChain(boolean isOpen) {

@@ -37,6 +37,9 @@ public final class BackupEdits {
         require(
                 map.backups().size() < Limits.MAX_BACKUPS,
                 "a jurisdiction can list at most " + Limits.MAX_BACKUPS + " backup agents, including removed ones");
+        require(
+                map.backups().stream().noneMatch(other -> other.diskId().equals(backup.diskId())),
+                "another agent has the same disk_id");
         requireUsableAddress(topology, backup);
         MapDraft draft = new MapDraft(topology, map);
         draft.setBackups(

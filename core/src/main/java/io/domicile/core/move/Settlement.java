@@ -119,7 +119,8 @@ final class Settlement {
     }
 
     void receiveBackupStatement(long diskId, BackupStatement answer) {
-        ErasureReply.Builder reply = ErasureReply.newBuilder().setCertificateState(answer.getCertificateState());
+        ErasureReply.Builder reply =
+                ErasureReply.newBuilder().setCertificateStateValue(answer.getCertificateStateValue());
         receiveErasureReply(
                 0,
                 BackupHolders.NODE_ID,

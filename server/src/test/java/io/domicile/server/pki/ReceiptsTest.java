@@ -59,6 +59,31 @@ class ReceiptsTest {
     }
 
     @Test
+    void verifiesBackupAgentsAndCountsThemForNoRegion() {
+        Credential agent = AUTHORITY.issueBackupCredential("eu-3", "agent", "localhost", DEFAULT_VALIDITY);
+        ReceiptHolder.Builder holder = ReceiptHolder.newBuilder()
+                .setNode("agent")
+                .setDiskId(1)
+                .setBackup(true)
+                .setStatement(
+                        agent.sign(createStatement(0).setNode("agent").build().toByteString()));
+        verifySigned(signReceipt(createReceipt().addHolders(holder)));
+
+        assertRejected(signReceipt(createReceipt().setHolders(2, holder)), "a holder is missing");
+        assertRejected(
+                signReceipt(createReceipt()
+                        .setHolders(2, holder.clone().clearStatement().setRetired(true))),
+                "a holder is missing");
+        assertRejected(
+                signReceipt(createReceipt().setHolders(2, holder.clone().clearBackup())), "is not signed by a node");
+        assertRejected(
+                signReceipt(createReceipt()
+                        .addHolders(createReceipt().getHoldersBuilder(0).setBackup(true))),
+                "is not signed by a backup");
+        assertRejected(agent.sign(createReceipt().build().toByteString()), "is not signed by a node");
+    }
+
+    @Test
     void rejectsAReceiptThatOneKeyCanProduce() {
         Receipt.Builder receipt = createReceipt();
         receipt.getHoldersBuilder(1).clearStatement().setRetired(true);

@@ -7,18 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.backup.BackupException;
 import io.domicile.core.catalog.BackupEdits;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupPosition;
+import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupVerification;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -182,6 +189,50 @@ class BackupTest {
     }
 
     @Test
+    void purgeKeepsHistoryUntilFeedBringsNewSnapshot() {
+        runWithBackups(HOUR_SECONDS, (script, checkers) -> {
+            SimulatedBackupAgent agent = checkers.get(EU).agent;
+            agent.holdsPagesWithEvents = true;
+            script.write(EU, "key", "new");
+            script.waitUntil(() -> !agent.heldPages.isEmpty());
+            Request purge = script.customer
+                    .createRequest()
+                    .setStartMove(StartMove.newBuilder()
+                            .setDestinationJurisdiction("eu")
+                            .setPurge(true))
+                    .build();
+            int attempt =
+                    MoveId.parse(script.call(EU, purge).getMove().getMoveId()).attempt();
+            script.runForMillis(8_000);
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly(agent.backup.name());
+            assertThat(listValues(readNewest(script, agent))).containsExactly("old");
+
+            agent.holdsPagesWithEvents = false;
+            agent.heldPages.forEach(Runnable::run);
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            awaitBackup(script, checkers.get(EU));
+        });
+    }
+
+    @Test
+    void refusesRepositoryWhoseMetadataIsDamaged() {
+        runWithBackups(HOUR_SECONDS, (script, checkers) -> {
+            SimulatedBackupAgent agent = checkers.get(EU).agent;
+            agent.stop(true);
+            for (String path : agent.device.disk.listPaths()) {
+                if (path.contains("/manifest-")) {
+                    agent.device.disk.corruptBit(path, 8);
+                }
+            }
+
+            assertThatThrownBy(agent::start)
+                    .isInstanceOf(BackupException.class)
+                    .hasMessageContaining("metadata is damaged");
+        });
+    }
+
+    @Test
     void verificationFindsDamageAndAgentTakesNewSnapshot() {
         runWithBackups(HOUR_SECONDS, (script, checkers) -> {
             SimulatedBackupAgent agent = checkers.get(EU).agent;
@@ -217,6 +268,13 @@ class BackupTest {
             }
             awaitBackup(script, checkers.get(EU));
             assertThat(agent.countStoredRecords(script.customer.digest())).isGreaterThan(400);
+
+            BackupQuery malformed = BackupQuery.newBuilder()
+                    .setTime(agent.createReport().getRestorePoint())
+                    .setPosition(BackupPosition.getDefaultInstance())
+                    .build();
+            assertThatThrownBy(() -> agent.getShard(Digest.MIN).readPage(malformed))
+                    .hasMessageContaining("malformed position");
 
             script.runForMillis(12_000);
 
