@@ -27,7 +27,7 @@ final class BacklogScan {
     /** The entries that all buffers together may hold before the next batch is read. */
     private static final int BUFFERED_CHUNKS = 16;
 
-    private static final int STEP_RECORD_COUNT = 256;
+    private static final int STEP_RECORD_COUNT = 64;
     private static final long NO_POSITION = -1;
 
     /** A buffer, and the group that owns it. */

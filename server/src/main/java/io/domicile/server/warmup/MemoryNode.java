@@ -38,6 +38,9 @@ final class MemoryNode implements Network, AutoCloseable {
     private static final int BUFFER_BYTES = 2 << 20;
     private static final int CACHE_BYTES = 4 << 20;
 
+    /** Less than a node misses in an outage, so its backlog comes from the log on disk. */
+    private static final int RETAINED_LOG_BYTES = 64 << 10;
+
     /** Starts a scrubbing pass within the first round. */
     private static final long SCRUB_INTERVAL_MILLIS = 40;
 
@@ -144,7 +147,7 @@ final class MemoryNode implements Network, AutoCloseable {
         return new ShardSettings(
                 defaults.supportMillis(),
                 BUFFER_BYTES,
-                BUFFER_BYTES,
+                RETAINED_LOG_BYTES,
                 defaults.chunkBytes(),
                 defaults.maxPendingRequests(),
                 defaults.maxTransfers(),
@@ -152,7 +155,7 @@ final class MemoryNode implements Network, AutoCloseable {
                 defaults.homeFollowMillis(),
                 SCRUB_INTERVAL_MILLIS,
                 defaults.busyRequestRate(),
-                0);
+                defaults.maxBacklogBytes());
     }
 
     private static LogSettings createLogSettings() {

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class SyntheticTraffic implements Responder {
     private static final int RECORD_COUNT = 8;
     private static final int LEDGER_LENGTH = 24;
     private static final int MAX_VALUE_BYTES = 4_096;
+    private static final int LARGE_VALUE_BYTES = 32 << 10;
 
     private final String issuer;
     private final Clock clock;
@@ -31,18 +33,31 @@ final class SyntheticTraffic implements Responder {
     private final long[] digests = random.longs(CUSTOMER_COUNT).toArray();
     private final int[] leaderRegions = new int[CUSTOMER_COUNT];
     private final boolean[] isCreated = new boolean[CUSTOMER_COUNT];
-    private final ByteString valueBytes = ByteString.copyFrom(new byte[MAX_VALUE_BYTES]);
+    private final ByteString valueBytes = ByteString.copyFrom(new byte[LARGE_VALUE_BYTES]);
     private final Map<Response.ResultCase, Integer> resultCounts = new EnumMap<>(Response.ResultCase.class);
     private long requestCount;
+    private int largeWriteCount;
 
     SyntheticTraffic(String issuer, Clock clock) {
         this.clock = clock;
         this.issuer = issuer;
     }
 
+    /** Sends the next requests of every customer to another region than the first. */
+    void avoidFirstRegion() {
+        Arrays.setAll(
+                leaderRegions, customer -> leaderRegions[customer] == 0 ? 1 + customer % 2 : leaderRegions[customer]);
+    }
+
+    /** Makes some of the next requests write large records of one customer, with {@code byteCount} bytes in total. */
+    void startLargeWrites(int byteCount) {
+        largeWriteCount = byteCount / LARGE_VALUE_BYTES;
+    }
+
     /** Adds one request to the batch of the region that probably leads its customer. */
     void addRequest(List<List<RequestView>> batchesByRegion) {
-        int customer = random.nextInt(1 + random.nextInt(CUSTOMER_COUNT));
+        boolean isLargeWrite = largeWriteCount > 0 && drawChance(5);
+        int customer = isLargeWrite ? 0 : random.nextInt(1 + random.nextInt(CUSTOMER_COUNT));
         Request.Builder request = Request.newBuilder()
                 .setCallId(++requestCount * CUSTOMER_COUNT + customer)
                 .setDigestHigh(digests[customer])
@@ -52,6 +67,11 @@ final class SyntheticTraffic implements Responder {
                 .setClientRegion(drawChance(10) ? random.nextInt(Topology.REGION_COUNT) : leaderRegions[customer]);
         if (requestCount == 1) {
             request.getGetTopologyBuilder().setMinVersion(0);
+        } else if (isLargeWrite) {
+            largeWriteCount--;
+            setRequestId(request);
+            addOperation(request, OperationType.OPERATION_TYPE_PUT, "document/" + largeWriteCount)
+                    .setValue(valueBytes);
         } else if (isCreated[customer] && drawChance(70)) {
             setRead(request);
         } else {
@@ -96,12 +116,16 @@ final class SyntheticTraffic implements Responder {
         }
     }
 
-    private void setWrite(Request.Builder request, int customer) {
+    private void setRequestId(Request.Builder request) {
         request.setRequestId(RequestId.newBuilder()
                 .setClientId(1 + random.nextInt(2))
                 .setCounter(requestCount)
                 .setCreatedAtMillis(clock.getWallMillis())
                 .setSlot(1 + random.nextInt(2)));
+    }
+
+    private void setWrite(Request.Builder request, int customer) {
+        setRequestId(request);
         if (!isCreated[customer]) {
             request.getCreateCustomerBuilder()
                     .setCustomerId(issuer + ":" + customer)

@@ -15,16 +15,24 @@ import java.util.stream.IntStream;
  * path, so the first real requests of a restarted node would otherwise run in the interpreter.
  */
 public final class WarmUp implements AutoCloseable {
-    /** A round has one takeover and one failback. */
-    static final int CYCLES_PER_ROUND = 1_500;
+    /** A round has one takeover, one catch-up from the log on disk, and one failback. */
+    static final int CYCLES_PER_ROUND = 1_800;
 
     /** By then the logs are truncated, so an empty replica must merge. */
     private static final int DISK_LOSS_CYCLE = 700;
 
     private static final int REBUILD_END_CYCLE = 950;
 
+    private static final int STORE_FILL_CYCLE = 420;
     private static final int OUTAGE_START_CYCLE = 550;
-    private static final int OUTAGE_END_CYCLE = 850;
+
+    private static final int TAKEOVER_CYCLE = 750;
+    private static final int LARGE_WRITES_CYCLE = 1_000;
+
+    /** Exceeds what a leader keeps in memory, so the returning node gets the earlier entries from the log on disk. */
+    private static final int LARGE_WRITE_BYTES = 1_280 << 10;
+
+    private static final int OUTAGE_END_CYCLE = 1_150;
 
     /** The shards run on a virtual clock, so every path is reached sooner, however slow the first cycles are. */
     private static final long CYCLE_MILLIS = 2;
@@ -55,7 +63,16 @@ public final class WarmUp implements AutoCloseable {
     void runCycle() {
         long roundCycle = cycleCount % CYCLES_PER_ROUND;
         nodes.getFirst().setIsolated(roundCycle >= OUTAGE_START_CYCLE && roundCycle < OUTAGE_END_CYCLE);
-        serveRequests();
+        if (roundCycle == TAKEOVER_CYCLE) {
+            traffic.avoidFirstRegion();
+        } else if (cycleCount == STORE_FILL_CYCLE) {
+            // A backlog that exceeds the store would be dropped.
+            traffic.startLargeWrites(2 * LARGE_WRITE_BYTES);
+        } else if (roundCycle == LARGE_WRITES_CYCLE) {
+            traffic.startLargeWrites(LARGE_WRITE_BYTES);
+        }
+        // With simultaneous ticks, the first node wins the first elections, but the survivors would split their votes.
+        serveRequests(/* tickOffsetCycles= */ cycleCount < OUTAGE_START_CYCLE ? 0 : 2);
     }
 
     /** Rebuilds the last node from its peers, in place of all cycles. */
@@ -65,18 +82,18 @@ public final class WarmUp implements AutoCloseable {
                 nodes.removeLast().close();
                 nodes.add(new MemoryNode(topology, nodes.size(), nodes, clock, /* replacesDisk= */ true));
             }
-            serveRequests();
+            serveRequests(/* tickOffsetCycles= */ 0);
         }
         // A shard's first tick builds its status.
         nodes.forEach(MemoryNode::getStatus);
     }
 
-    private void serveRequests() {
-        boolean isTickDue = cycleCount * CYCLE_MILLIS % Shard.TICK_MILLIS == 0;
+    private void serveRequests(long tickOffsetCycles) {
         for (long count = cycleCount++ % MAX_REQUESTS_PER_CYCLE; count > 0; count--) {
             traffic.addRequest(batches);
         }
         for (int id = 0; id < nodes.size(); id++) {
+            boolean isTickDue = (cycleCount - 1 + tickOffsetCycles * id) * CYCLE_MILLIS % Shard.TICK_MILLIS == 0;
             nodes.get(id).runCycle(isTickDue, batches.get(id), traffic);
             batches.get(id).clear();
         }

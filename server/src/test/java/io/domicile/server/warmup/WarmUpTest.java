@@ -55,6 +55,7 @@ class WarmUpTest {
                     .isGreaterThan(2 * warmUp.getResultCount(ResultCase.FAILURE));
             assertThat(warmUp.getResultCount(ResultCase.SCAN)).isGreaterThan(500);
             assertThat(warmUp.sumCounter("entries_applied")).isGreaterThan(3_000);
+            assertThat(warmUp.sumCounter("backlog_entries_read")).isGreaterThan(100);
             assertThat(warmUp.sumCounter("scrub_customers_compared")).isPositive();
             assertThat(warmUp.getResultCount(ResultCase.TOPOLOGY_JSON)).isOne();
         }
