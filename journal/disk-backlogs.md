@@ -28,25 +28,26 @@ version was not run beside them.
 | 800,000 customers. A region misses 120 s of 50,000 writes/s, as many entries as in `scale-long-outage`, and restarts under 30,000 operations/s. | Passed, without a miss or a merge. Slowest request 578 ms, the region loss included. Caught up after 50 s, of which 40 s are the pacer's schedule; leading after 61 s. |
 | `scale-second-failure`, 4 M customers, ended by a time limit before its report | The 2 s around the second failure served 26,567 of 30,000 operations/s, and the next 2 s served 33,404. The first region had caught up about 11 s after its return. |
 
-`scale-long-outage` itself has not been run. The documents of `scale-second-failure-merge` probably no longer exceed the retained log.
+The documents of `scale-second-failure-merge` no longer exceeded the retained log, so it now writes 4.4 GiB during the pause. A lower limit would have needed a new option, and a restart of
+the survivors an outage of its own.
 
 In 120 seeds, 51 read backlogs from the log, 17 sent purged entries, 16 rewound a scan, 32 erased selectively, and 2 had a failed read. None met
 a superseded entry, which `DiskBacklogTest` scripts. No test is known to reach the split of a scan, or the limits by time and by slow purges.
 
-## What bounds a restart
+## The receiver's checkpoints
 
-One node with 4 M small customers and 333 MB of log files, on 2 cores, listened after 15.6 s. The minimum for accepting writes is 6 s.
+A node that had missed 6.4 M entries applied 120,000 per second, with its shard at 0.6 cores. Its checkpoint wrote 25 to 28 MB/s on a busy disk, and
+the unsaved changes stayed at their limit. The store waited for each 256 KiB to reach the device, and the two threads waited for each other after every 256 customers.
+A checkpoint at its limit now takes 1,024 customers per step, which gained about 10% in one run, and hands over 2 MiB at a time. The second change was not measured alone. The
+node's start is in [its own entry](restart.md).
 
-| Part | Seconds |
-|---|---|
-| Until it opens its files | 3.9, with 2.2 of CPU time on the main thread |
-| Rebuilding the index from the store's footers | 7.2 of CPU time |
-| Replaying the log; filtering its entries | 1.3; 0.7 of CPU time |
+## The survivors' first seconds
 
-Applying the log follows the election. A shorter log would remove only that and the last row, so 6 s need a stored index, or its
-rebuild on several threads. The [AOT cache](failback.md) gained under 1 s.
+In `bank`, 18 to 36% of `eu`'s writes exceeded their limit during the first 10 s of a catch-up, and 1% afterwards, at the same pace. We suspected code that had never run:
+the warm-up had no backlog from disk. Counters showed two further gaps in it. Its requests kept going to the isolated node, and four of its nine elections
+split their votes until that node returned. It now has all three. A profile that was meant to confirm the cause ran on a starved machine, and showed nothing.
 
 ## Wrong guesses
 
-- A superseded entry that is sent would trip a Raft invariant. With that planted bug the follower merged, and no invariant failed in the script, so the test detects the merge.
+- A superseded entry that is sent would trip a Raft invariant. With that planted bug the follower merged in one schedule and failed an invariant in another, so the test now searches its disk for the superseded bytes.
 - Scripts with one customer would exercise the scan. Their backlog exceeded the store, and was dropped.

@@ -41,6 +41,17 @@ and the store's thread 19%, so the limit there was not found.
 on disk to 32 MiB, since by their default limit the workload would cause no merge. Writes were out for 4.4 s, without a violation. Six merges needed seven
 starts: one changed its source. It has no run with 4 M customers.
 
+A later profile of 4.6 M small customers without requests, on a busy Intel machine, had 16.4 s from listening to the last merge, and 14.8 s of CPU time on the receiver's loop. Three changes followed.
+Their gains are the times of the removed calls in that profile, not separate runs.
+
+| Change | Seconds |
+|---|---|
+| A request notes which copies were installed, so the merge does not look them up again | 0.6 |
+| A new partition's index nodes start at the depth of the others | 0.5 |
+| Shared placements are recognized by identity | 0.3 |
+
+Copies also waited for every 256 KiB to reach the device. Unless the shard is busy, they now hand over 2 MiB at a time.
+
 ## Wrong guesses
 
 - That the receiver's loop was half idle. The profiler's timer had a resolution of 4 ms, not the 2 ms that we had asked for.
