@@ -19,7 +19,7 @@ public final class OperationView {
     private long amount;
     private boolean hasMin;
     private long min;
-    private long ttlSeconds;
+    private int ttlSeconds;
     private long deadlineMillis;
 
     public OperationType getType() {
@@ -63,7 +63,7 @@ public final class OperationView {
         return min;
     }
 
-    public long getTtlSeconds() {
+    public int getTtlSeconds() {
         return ttlSeconds;
     }
 
@@ -138,8 +138,7 @@ public final class OperationView {
                     hasMin = true;
                     min = reader.readSint64();
                 }
-                case (Operation.TTL_SECONDS_FIELD_NUMBER << 3) | VARINT ->
-                    ttlSeconds = Integer.toUnsignedLong((int) reader.readVarint());
+                case (Operation.TTL_SECONDS_FIELD_NUMBER << 3) | VARINT -> ttlSeconds = (int) reader.readVarint();
                 case (Operation.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 default -> reader.skipField(tag);
             }
