@@ -41,6 +41,9 @@ the unsaved changes stayed at their limit. The store waited for each 256 KiB to 
 A checkpoint at its limit now takes 1,024 customers per step, which gained about 10% in one run, and hands over 2 MiB at a time. The second change was not measured alone. The
 node's start is in [its own entry](restart.md).
 
+`scale-long-outage` then passed on an idle machine, with a catch-up of 48.6 s, of which 6.8 s precede listening and 40 s are the pacer's schedule. With 2.7 cores of steal and a load of up to 200, it
+took 74.8 s and failed. `scale-second-failure` passed with an outage of 1.3 s. Each is one run.
+
 ## The survivors' first seconds
 
 In `bank`, 18 to 36% of `eu`'s writes exceeded their limit during the first 10 s of a catch-up, and 1% afterwards, at the same pace. We suspected code that had never run:

@@ -52,6 +52,9 @@ Their gains are the times of the removed calls in that profile, not separate run
 
 Copies also waited for every 256 KiB to reach the device. Unless the shard is busy, they now hand over 2 MiB at a time.
 
+On an idle machine and under 30,000 operations/s, `scale-rebuild` reached 160,000 customers/s and `bank-rebuild` 284 MB/s, in one run each. **Both miss their minimums.** Release 0.3.0 rebuilt 200,000 `bank` customers at
+260 MB/s, under 5,000 operations/s on 32 cores. `scale-second-failure-merge` had six merges and an outage of 6.5 s, and failed with 18 elections without a fault.
+
 ## Wrong guesses
 
 - That the receiver's loop was half idle. The profiler's timer had a resolution of 4 ms, not the 2 ms that we had asked for.

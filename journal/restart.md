@@ -27,6 +27,12 @@ figure is one run. The store had 1.8 GB, nearly all of it live, and the log 133 
 The limit of the log applies only to large shards. With uniform writes to 2 M customers, a log of 250,000 records saves 6% of the store's writes and one of
 1 M saves 21% (calculated). A `bank` shard of 200,000 customers would lose far more.
 
+## Result
+
+On an idle AMD machine, with three nodes and their generator on 6 + 2 cores, `scale-restart` had leaders after **12.2 s, which misses the minimum.** The files were opened after
+4.7 s, the nodes listened after 10.4 s, and the first election followed 0.4 s later. A single node beside two running ones opened its files after 3.0 s, and listened after 6.8 s. Each is one run.
+A start still takes about 16 CPU seconds on the Intel machine, so two cores cannot do it in 6 s.
+
 ## Not built
 
 | Option | Numbers | Why not |
