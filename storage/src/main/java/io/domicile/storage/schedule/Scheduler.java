@@ -17,6 +17,7 @@ public final class Scheduler {
 
     private static final class Account {
         final double minBytesPerSecond;
+        final long maxPauseNanos;
         double debt;
         double bytesPerSecond;
         long stepBytes;
@@ -27,6 +28,7 @@ public final class Scheduler {
 
         Account(BackgroundWork work, long nowNanos) {
             minBytesPerSecond = work.getMinBytesPerSecond();
+            maxPauseNanos = work.getMaxPauseNanos();
             bytesPerSecond = minBytesPerSecond;
             stepEndNanos = nowNanos;
         }
@@ -148,7 +150,7 @@ public final class Scheduler {
 
     private boolean isDue(Account account, long nowNanos) {
         long pausedNanos = nowNanos - account.stepEndNanos;
-        if (!isPaced(account, nowNanos) || pausedNanos >= MAX_PAUSE_NANOS) {
+        if (!isPaced(account, nowNanos) || pausedNanos >= account.maxPauseNanos) {
             return true;
         }
         return pausedNanos * account.bytesPerSecond >= account.stepBytes * 1e9 && !device.isBusy(nowNanos);

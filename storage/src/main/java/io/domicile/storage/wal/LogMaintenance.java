@@ -16,6 +16,15 @@ final class LogMaintenance {
     /** The bytes that a step of a truncation has overwritten, and whether it was the last. */
     record Progress(long zeroedBytes, boolean isComplete) {}
 
+    /** Like {@link Progress}, with the debt of the remaining steps. */
+    record ShrinkingProgress(long zeroedBytes, boolean isComplete, double debt) {}
+
+    /** Gives the deletion of surplus segments 8 MiB/s. */
+    private static final double MAX_SHRINKING_DEBT = 1.0 / 3;
+
+    /** Purges read the surplus, so from this size on it is deleted at the highest rate, however large the disk. */
+    private static final long MAX_SURPLUS_BYTES = 4L << 30;
+
     private static final int TRANSFERS_PER_STEP = 4;
     private static final int MIN_USABLE_WORKING_SETS = 8;
 
@@ -145,11 +154,18 @@ final class LogMaintenance {
     }
 
     /** Does the next step of recycling or deleting the segments that truncations have left over. */
-    Progress continueShrinking(long recycleLimitOffset) {
+    ShrinkingProgress continueShrinking(long recycleLimitOffset) {
         recycleStaleSegments(recycleLimitOffset);
         long targetOffset = settings.getSegmentStart(getReleasedOffset());
         long zeroedBytes = removedOffset < targetOffset ? zeroRemovedRange(targetOffset, false, recycleLimitOffset) : 0;
-        return new Progress(zeroedBytes, removedOffset >= targetOffset);
+        return new ShrinkingProgress(zeroedBytes, removedOffset >= targetOffset, computeShrinkingDebt());
+    }
+
+    /** Returns the debt of {@link #continueShrinking}, which rises with the surplus until that matches the free space. */
+    private double computeShrinkingDebt() {
+        double surplusBytes = (double) Math.max(0, getReleasedOffset() - removedOffset);
+        long limitBytes = Math.clamp(disk.getUsableBytes(), 1, MAX_SURPLUS_BYTES);
+        return MAX_SHRINKING_DEBT * Math.min(1, surplusBytes / (double) limitBytes);
     }
 
     /** Returns the offset before which no stream needs the log. No cursor reads the older formats. */

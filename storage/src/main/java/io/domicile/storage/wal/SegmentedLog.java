@@ -237,6 +237,7 @@ public final class SegmentedLog implements WriteAheadLog {
         long recycleLimitOffset = estimateEndOffset() + requestedBytes + settings.maxSpareBytes();
         shrinking = false;
         submitStep(maintenance -> maintenance.continueShrinking(recycleLimitOffset), progress -> {
+            scheduler.setDebt(BackgroundWork.LOG_SHRINKING, progress.debt());
             scheduler.recordStep(BackgroundWork.LOG_SHRINKING, progress.zeroedBytes());
             shrinking |= !progress.isComplete();
         });

@@ -29,6 +29,15 @@ class SchedulerTest {
         assertThat(measurePauseMillis(1)).isEqualTo(expectedPauseMillis);
     }
 
+    @ParameterizedTest
+    @CsvSource({"999, false", "1000, true"})
+    void deletionOfLogSegmentsPausesLongerThanOtherWork(int pauseMillis, boolean expectedDue) {
+        scheduler.recordStep(BackgroundWork.LOG_SHRINKING, 2 << 20);
+        nowNanos += pauseMillis * MILLISECOND_NANOS;
+        scheduler.poll(++requestCount);
+        assertThat(scheduler.mayStartStep(BackgroundWork.LOG_SHRINKING)).isEqualTo(expectedDue);
+    }
+
     @Test
     void deferredActionsWaitOnlyOnceDeferralIsEnabled() {
         List<String> events = new ArrayList<>();
