@@ -472,6 +472,7 @@ paths:
         "400": {$ref: "#/components/responses/Error400"}
         "403": {$ref: "#/components/responses/Error403"}
         "404": {$ref: "#/components/responses/Error404"}
+        "409": {$ref: "#/components/responses/Error409"}
         "413": {$ref: "#/components/responses/Error413"}
         "421": {$ref: "#/components/responses/Error421"}
         "422": {$ref: "#/components/responses/Error422"}

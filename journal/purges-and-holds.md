@@ -22,6 +22,12 @@ Recovery reads a resident's generation as the attempt of its arrival. The placem
 purges. The result is the state after an aborted move, which recovery already handles. A receipt of a purge names its own jurisdiction as the destination, because an
 empty destination would make `region recover --receipts` erase the customer.
 
+## Expired records
+
+A record that had expired, but that the sweeper had not yet deleted, was copied as a live one: a byte search found it after the receipt. The commit now waits until no
+timer from before the purge remains. Dropping such records in the copy would hide their deletion from versions and backups. Waiting for the header's first deadline
+would never end for a customer whose records expire continuously.
+
 ## Stored results
 
 A transaction that reads and deletes a record keeps the value in its result for 24 hours. Dropping results would apply retries twice, and dropping all values would fail the
@@ -34,3 +40,6 @@ retry of a payment. So a result records whether it has a get, and only those los
 | In the placement | Log entries keep their headers after an erasure, so a name would stay in the source of a move. |
 | In a record | A customer who is damaged on every replica could be erased under a hold. |
 | Names in a record, and two flags in the placement | Chosen |
+
+A hold that blocks moves first aborted a running move. The audit log then showed that move without an abort, so a recovery quarantined the customer as `undone_move`.
+Such a hold is now refused until the operator has aborted the move.

@@ -382,7 +382,8 @@ public final class DomicileClient implements AutoCloseable {
                 options));
     }
 
-    /** Adds a hold, or replaces the one of the same name. It aborts a move or a purge that it forbids, unless that has committed. Needs role operator. */
+    /** Adds a hold, or replaces the one of the same name. It aborts a purge that has not committed. One that blocks moves fails with
+     * {@link ErrorCode#MOVE_IN_PROGRESS} during a move that can still be aborted. Needs role operator. */
     public CompletableFuture<Void> putHold(String customerId, Hold hold) {
         return putHold(customerId, hold, RequestOptions.DEFAULT);
     }

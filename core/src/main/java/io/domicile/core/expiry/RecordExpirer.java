@@ -11,6 +11,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
@@ -64,6 +65,15 @@ public final class RecordExpirer {
         if (change.getMutationsCount() > 0) {
             proposeChange(customer, change);
         }
+    }
+
+    /** Returns false if the {@code header} proves that no timer is due at {@code wallMillis}. */
+    public static boolean mayHaveDueTimer(HeaderView header, long wallMillis) {
+        return Deadlines.hasPassed(header.getFirstDeadlineMillis(), wallMillis + PENDING_TIMER_DELAY_MILLIS);
+    }
+
+    public boolean hasDueTimer(Digest digest, long wallMillis) {
+        return !scanTimers(digest, ByteString.EMPTY, wallMillis).keys().isEmpty();
     }
 
     static boolean acceptsChange(OwnedCustomer customer) {

@@ -4,7 +4,6 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
-import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
@@ -78,6 +77,9 @@ public final class MoveDriver {
 
         @Nullable
         Transfer transfer;
+
+        @Nullable
+        PurgeCommitter purge;
 
         /** The destination has refused to resume the previous stream. */
         boolean needsFullCopy;
@@ -285,7 +287,7 @@ public final class MoveDriver {
         if (move.getState() == MoveState.MOVE_STATE_DONE) {
             status.setReceipt(move.getReceipt());
         } else if (Moves.isUndecided(move) && move.getPurge()) {
-            status.addWaitingFor(customer.admitsContents() ? "transactions" : "disk space");
+            status.addWaitingFor(customer.admitsContents() ? "transactions or expiry" : "disk space");
         } else if (Moves.isUndecided(move)) {
             status.addWaitingFor(move.getDestinationJurisdiction());
             if (getSlots(move.getDestinationJurisdiction()).isQueued(customer.getDigest())) {
@@ -407,7 +409,7 @@ public final class MoveDriver {
         long delayMillis = Settlement.MAX_HOLDER_POLL_MILLIS;
         for (Move move : customer.getPlacement().getMovesList()) {
             if (Moves.isUndecided(move) && move.getPurge()) {
-                delayMillis = Math.min(delayMillis, advancePurge(customer, move));
+                delayMillis = Math.min(delayMillis, advancePurge(customer, progress, move));
             } else if (Moves.isUndecided(move)) {
                 delayMillis = Math.min(delayMillis, advanceTransfer(customer, progress, move));
             } else if (Moves.isFinished(move)) {
@@ -432,14 +434,12 @@ public final class MoveDriver {
         return delayMillis;
     }
 
-    /** An intent can hold values that it has read, so the commit waits for it. */
-    private long advancePurge(OwnedCustomer customer, Move purge) {
-        if (!customer.admitsContents() || !customer.tryDrainTransactions()) {
-            return POLL_MILLIS;
+    private long advancePurge(OwnedCustomer customer, Progress progress, Move purge) {
+        if (progress.purge == null || progress.purge.getAttempt() != purge.getAttempt()) {
+            progress.purge = new PurgeCommitter(
+                    customers.getStore(), clock, counters, purge.getAttempt(), progress.task::wakeTask);
         }
-        counters.count(Counter.CUSTOMERS_PURGED);
-        customer.propose(Moves.commitPurge(customer.createChange(), customer.getPlacement(), purge), Completion.IGNORE);
-        return PROPOSED;
+        return progress.purge.tryCommit(customer, purge) ? PROPOSED : POLL_MILLIS;
     }
 
     private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {

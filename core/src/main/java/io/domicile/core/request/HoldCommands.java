@@ -5,6 +5,7 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
@@ -69,6 +70,13 @@ final class HoldCommands {
         } else if (request.hasPutHold() && holds.size() >= Limits.MAX_HOLDS) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_TOO_LARGE, "the customer already has " + Limits.MAX_HOLDS + " holds");
+        } else if (request.hasPutHold() && hold.getBlocksMove() && undecided != null && !undecided.getPurge()) {
+            // A recovery assumes that an audited move has finished, unless an audited order has aborted it.
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
+                    "a hold with blocks_move cannot be added during move "
+                            + new MoveId(customer.getDigest(), undecided.getAttempt())
+                            + "; abort the move with 'move abort' first");
         } else if (request.hasPutHold()) {
             holds.add(hold);
         }
@@ -80,7 +88,7 @@ final class HoldCommands {
                 .setVersion(change.getHeader().getVersion() + 1)
                 .setValue(HoldList.newBuilder().addAllHolds(holds).build().toByteString()));
         change.getHeaderBuilder().setPlacement(placement);
-        if (undecided != null && (undecided.getPurge() ? placement.getHasHolds() : placement.getBlocksMove())) {
+        if (undecided != null && undecided.getPurge() && placement.getHasHolds()) {
             Moves.abort(change, placement.setEpoch(placement.getEpoch() + 1).build(), undecided);
         }
         return placements.describe(placement);

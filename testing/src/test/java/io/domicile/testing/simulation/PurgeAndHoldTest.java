@@ -48,7 +48,13 @@ class PurgeAndHoldTest {
                 new Edit("core.move.ChunkStager", ".setHasHolds(finalState.getHasHolds())", "")),
         HELD_MOVE_CONTINUES(
                 PurgeAndHoldTest::holdMovingCustomer,
-                new Edit("core.request.HoldCommands", "if (undecided != null", "if (false"));
+                new Edit("core.request.HoldCommands", "&& !undecided.getPurge()", "&& false")),
+        EXPIRED_RECORD_KEPT(
+                PurgeAndHoldTest::purgeExpiredRecord,
+                new Edit("core.move.PurgeCommitter", "hasExpiredRecords(customer) ||", "")),
+        HELD_PURGE_CONTINUES(
+                PurgeAndHoldTest::holdCustomerDuringPurge,
+                new Edit("core.request.HoldCommands", "&& placement.getHasHolds()", "&& false"));
 
         final transient Runnable script;
         final transient Edit edit;
@@ -91,8 +97,18 @@ class PurgeAndHoldTest {
     }
 
     @Test
-    void blockingHoldAbortsMove() {
+    void blockingHoldIsRefusedUntilMoveIsAborted() {
         holdMovingCustomer();
+    }
+
+    @Test
+    void purgeErasesRecordThatHasJustExpired() {
+        purgeExpiredRecord();
+    }
+
+    @Test
+    void holdAbortsPurge() {
+        holdCustomerDuringPurge();
     }
 
     @Test
@@ -241,18 +257,15 @@ class PurgeAndHoldTest {
         FaultScript.run(script -> {
             script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
             int attempt = script.startMove(EU, US);
-
-            sendRequest(
-                    script,
-                    EU,
-                    script.customer
-                            .createRequest()
-                            .setPutHold(createHold(script).setBlocksMove(true))
-                            .build());
-
-            assertThat(script.getMove(EU, attempt).getState())
+            Request hold = script.customer
+                    .createRequest()
+                    .setPutHold(createHold(script).setBlocksMove(true))
+                    .build();
+            assertThat(sendRequest(script, EU, hold).getFailure().getCode())
                     .as("HELD_MOVE_CONTINUES")
-                    .isEqualTo(MoveState.MOVE_STATE_ABORTING);
+                    .isEqualTo(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            script.abortMove(EU, attempt);
+            assertThat(sendRequest(script, EU, hold).hasPlacement()).isTrue();
             script.healLinks();
             script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
             Request move = script.customer
@@ -262,6 +275,49 @@ class PurgeAndHoldTest {
             assertThat(sendRequest(script, EU, move).getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
         });
+    }
+
+    private static void purgeExpiredRecord() {
+        FaultScript.run(script -> {
+            expireRecordBetweenPasses(script);
+            script.waitForMove(startPurge(script), MoveState.MOVE_STATE_DONE);
+            assertThat(isStored(script, SECRET)).as("EXPIRED_RECORD_KEPT").isFalse();
+        });
+    }
+
+    private static void holdCustomerDuringPurge() {
+        FaultScript.run(script -> {
+            expireRecordBetweenPasses(script);
+            int attempt = startPurge(script);
+            sendRequest(
+                    script,
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setPutHold(createHold(script))
+                            .build());
+            assertThat(script.getMove(EU, attempt).getState())
+                    .as("HELD_PURGE_CONTINUES")
+                    .isIn(MoveState.MOVE_STATE_ABORTING, MoveState.MOVE_STATE_ABORTED);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+        });
+    }
+
+    /** Leaves an expired record that is not yet deleted, because the sweeper pauses after the pass for an earlier one. */
+    private static void expireRecordBetweenPasses(FaultScript script) {
+        script.runForMillis(2_000);
+        for (String value : List.of("earlier", SECRET.repeat(2))) {
+            sendRequest(
+                    script,
+                    EU,
+                    script.createTransaction(
+                            script.createOperation(OperationType.OPERATION_TYPE_PUT, "token" + value.length())
+                                    .setValue(ByteString.copyFromUtf8(value))
+                                    .setTtlSeconds(1)));
+            script.runForMillis(150);
+        }
+        script.runForMillis(900);
+        assertThat(script.sumCounters(EU, "records_expired")).isEqualTo(1);
     }
 
     /** The name carries the customer's marker, so that the residency checks see it. */

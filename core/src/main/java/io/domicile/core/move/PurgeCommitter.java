@@ -1,0 +1,63 @@
+package io.domicile.core.move;
+
+import io.domicile.core.customer.Moves;
+import io.domicile.core.expiry.RecordExpirer;
+import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.partition.RecordLoad;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
+import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Move;
+import io.domicile.storage.RecordStore;
+
+/** Proposes the commit of one purge, once no value that the purge must erase would be copied as a live one. */
+final class PurgeCommitter {
+    private final RecordStore store;
+    private final LocalClock clock;
+    private final Counters counters;
+    private final Runnable onLoaded;
+    private final RecordExpirer expirer;
+    private final RecordLoad recordLoad = new RecordLoad();
+    private final int attempt;
+    /** On the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
+    private final long startMillis;
+
+    PurgeCommitter(RecordStore store, LocalClock clock, Counters counters, int attempt, Runnable onLoaded) {
+        this.store = store;
+        this.clock = clock;
+        this.counters = counters;
+        this.attempt = attempt;
+        this.onLoaded = onLoaded;
+        expirer = new RecordExpirer(store, counters);
+        startMillis = clock.getRecentMillis();
+    }
+
+    int getAttempt() {
+        return attempt;
+    }
+
+    /** Returns whether it has proposed the commit. An intent can hold values that it has read, so the commit waits for it. */
+    boolean tryCommit(OwnedCustomer customer, Move purge) {
+        if (hasExpiredRecords(customer) || !customer.admitsContents() || !customer.tryDrainTransactions()) {
+            return false;
+        }
+        counters.count(Counter.CUSTOMERS_PURGED);
+        customer.propose(Moves.commitPurge(customer.createChange(), customer.getPlacement(), purge), Completion.IGNORE);
+        return true;
+    }
+
+    /** Returns whether the sweeper may still have to delete a record that had expired at the start. Later deadlines do not count. */
+    private boolean hasExpiredRecords(OwnedCustomer customer) {
+        long startWallMillis = customer.getMedianClock().getUpperWallMillis() - (clock.getRecentMillis() - startMillis);
+        if (!Customers.isServed(customer.getPlacement())
+                || !RecordExpirer.mayHaveDueTimer(customer.getHeader(), startWallMillis)) {
+            return false;
+        }
+        Digest digest = customer.getDigest();
+        return !recordLoad.isReady(store, clock, () -> expirer.hasDueTimer(digest, startWallMillis), onLoaded)
+                || expirer.hasDueTimer(digest, startWallMillis);
+    }
+}
