@@ -5,6 +5,8 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
@@ -61,10 +63,19 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
                 .mapToInt(grant -> Math.max(finishedAttempt, grant.getArrivalAttempt()))
                 .map(attempt -> attempt == 0 ? arrivalAttempt : attempt)
                 .findFirst()
-                .orElse(finishedAttempt > arrivalAttempt ? finishedAttempt : 0);
+                .orElse(finishedAttempt > arrivalAttempt && !provesAbort(finishedAttempt) ? finishedAttempt : 0);
         if (undoneAttempt > resolved.getUndoneAttempt()) {
             Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE)
                     .setUndoneAttempt(undoneAttempt);
         }
+    }
+
+    /** An abort that a recovery has decided proves nothing about the lost history. */
+    private boolean provesAbort(int attempt) {
+        Move move = Moves.find(header.getPlacement(), attempt);
+        return move != null
+                && !move.getInbound()
+                && move.getState() == MoveState.MOVE_STATE_ABORTED
+                && Floors.continuesAttempt(attempt, header.getPlacement().getAttempt());
     }
 }

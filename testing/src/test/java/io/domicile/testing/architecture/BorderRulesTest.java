@@ -30,6 +30,10 @@ class BorderRulesTest {
                 .containsExactly(
                         "chunk.data.mutations: BYTES",
                         "disk_report_reply.disk_ids: repeated FIXED64",
+                        // FeatureSet admits only a bounded list of valid jurisdiction names.
+                        "incarnation_notice.features.supported.jurisdictions: repeated STRING",
+                        "incarnation_notice.features.required.jurisdictions: repeated STRING",
+                        "incarnation_notice.features.active.jurisdictions: repeated STRING",
                         "inventory_query.moved_digests: repeated FIXED64",
                         "inventory_reply.customers: repeated MESSAGE",
                         "inventory_reply.customers.moves: repeated MESSAGE",

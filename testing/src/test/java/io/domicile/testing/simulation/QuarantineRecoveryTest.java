@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
@@ -301,6 +302,29 @@ class QuarantineRecoveryTest {
             recoverBackups(script, takeBackups(script).get(EU));
 
             script.write(EU, "key", "new");
+        });
+    }
+
+    /** The audit log has the order of a move, but no abort that a legal hold or a failure has caused. */
+    @Test
+    void servesCustomerWhoseAuditedMoveIsKnownAsAborted() {
+        FaultScript.run(script -> {
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            int attempt = script.startMove(EU, US);
+            script.call(
+                    EU,
+                    script.customer
+                            .createRequest()
+                            .setAbortMove(MoveReference.newBuilder().setAttempt(attempt))
+                            .build());
+            script.healLinks();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+            script.runForMillis(500);
+            script.cluster.getRecoveryOperator(EU).movesAbroad.add(new MoveId(script.customer.digest(), attempt));
+
+            recoverBackups(script, takeBackups(script).get(EU));
+
+            assertThat(script.read(EU, "key")).isEqualTo("old");
         });
     }
 
