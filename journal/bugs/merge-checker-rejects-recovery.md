@@ -7,7 +7,8 @@ intact replica. The product must allow that: a leader merges only after it has a
 The reconciliation then logs the sequence number of every customer, so the follower finds a gap and copies the customer. The group serves nothing until then, and
 the leader's merged copy is durable first.
 
-**Fix.** The checker notes which customers the first leader lacks. It checks those at the replica's first base after the reconciliation, and all others at once, as before.
+**Fix.** The checker notes which customers the first leader lacks. It checks those at the first tick after the replica has applied the end of the reconciliation, also across restarts,
+and all others at once, as before. A first version waited for the replica's next base, which may never come.
 
 **Tests.** `SurvivorRebuildTest.keepsLogsOfTwoReplicasWhoseStoresAreLost` now also reads from both repaired replicas without the intact one. `MergeCheckerTest`
 makes both checks fail. A planted bug that omitted the sequence numbers did not, since a later merge also repaired the follower.

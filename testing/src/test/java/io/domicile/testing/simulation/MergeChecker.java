@@ -6,21 +6,24 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Checks that a replica has the effect of every entry that a merge lets it skip. A later write of a missed customer would repair
  * it through a gap, and so hide it from the final comparison of the replicas.
  *
  * <p>The first leader of a recovery may have lost its store, and cannot merge the others before they vote, for which they may have
- * to merge it. The customers that it lacks are therefore checked when the replica passes the end of the reconciliation.
+ * to merge it. The customers that it lacks are therefore checked when the replica has applied the end of the reconciliation.
  */
 final class MergeChecker {
     private record EntryId(int jurisdiction, int partition, int home, long index, long term) {
@@ -40,6 +43,9 @@ final class MergeChecker {
     /** The highest sequence number of each customer in the log that ends with an entry. */
     private final Map<EntryId, Map<Digest, Long>> sequencesByEntry = new HashMap<>();
 
+    /** The checks that wait for the end of a reconciliation, by position 0 of its group. They outlast restarts. */
+    private final Map<Machine, Map<EntryId, Map<Digest, Long>>> deferredSequences = new HashMap<>();
+
     MergeChecker(Monitor monitor) {
         this.monitor = monitor;
     }
@@ -51,9 +57,6 @@ final class MergeChecker {
         private final Map<EntryId, Map<Digest, Long>> sequencesByPosition = new HashMap<>();
         private final Map<Digest, Long> detachedSequences = new HashMap<>();
 
-        /** The checks that wait for the end of a reconciliation, by position 0 of its group. */
-        private final Map<EntryId, Map<Digest, Long>> deferredSequences = new HashMap<>();
-
         ShardLog(Machine machine) {
             this.machine = machine;
         }
@@ -64,9 +67,8 @@ final class MergeChecker {
                         record, record.getBase().getIndex(), record.getBase().getTerm());
                 Map<Digest, Long> sequences = sequencesByEntry.getOrDefault(id, Map.of());
                 sequencesByPosition.put(id.toPosition(id.index()), sequences);
-                boolean isAdopted = loggedEntries.add(id) && !isReplayed;
-                if (!monitor.allowsSequenceGaps(machine.jurisdiction)) {
-                    checkBase(id, isAdopted ? sequences : Map.of(), store);
+                if (loggedEntries.add(id) && !isReplayed && !monitor.allowsSequenceGaps(machine.jurisdiction)) {
+                    checkBase(id, sequences, store);
                 }
             } else if (record.hasEntry()) {
                 Entry entry = EntryRecordView.copyEntry(record).parseMessage(Entry.parser());
@@ -118,14 +120,34 @@ final class MergeChecker {
             Set<Digest> missingDigests = reconciliation != null && base.index() < reconciliation.endIndex()
                     ? reconciliation.missingDigests()
                     : Set.of();
-            Map<Digest, Long> unchecked = deferredSequences.computeIfAbsent(base.toPosition(0), _ -> new TreeMap<>());
-            unchecked.putAll(adoptedSequences);
-            unchecked.forEach((digest, sequence) -> {
-                if (!missingDigests.contains(digest)) {
-                    checkCustomer(base, digest, sequence, store, !adoptedSequences.containsKey(digest));
+            adoptedSequences.forEach((digest, sequence) -> {
+                if (missingDigests.contains(digest)) {
+                    deferredSequences
+                            .computeIfAbsent(machine, _ -> new HashMap<>())
+                            .computeIfAbsent(base.toPosition(0), _ -> new TreeMap<>())
+                            .merge(digest, sequence, Math::max);
+                } else {
+                    checkCustomer(" adopts the base " + base, digest, sequence, store);
                 }
             });
-            unchecked.keySet().retainAll(missingDigests);
+        }
+
+        /** Runs the deferred checks of the trusted groups that have applied the end of their reconciliation. It precedes every tick. */
+        void checkReconciledGroups(Supplier<List<GroupStatus>> groups, RecordStore store) {
+            Map<EntryId, Map<Digest, Long>> deferred = deferredSequences.getOrDefault(machine, Map.of());
+            if (deferred.isEmpty() || monitor.allowsSequenceGaps(machine.jurisdiction)) {
+                return;
+            }
+            for (GroupStatus group : groups.get()) {
+                EntryId id = new EntryId(machine.jurisdiction, group.getPartition(), group.getHome(), 0, 0);
+                if (deferred.containsKey(id)
+                        && !group.getRecovering()
+                        && group.getAppliedIndex() >= reconciliations.get(id).endIndex()) {
+                    deferred.remove(id)
+                            .forEach((digest, sequence) ->
+                                    checkCustomer(" ends the reconciliation of " + id, digest, sequence, store));
+                }
+            }
         }
 
         private static long getStoredSequence(Digest digest, RecordStore store) {
@@ -134,14 +156,12 @@ final class MergeChecker {
                     .sum();
         }
 
-        private void checkCustomer(
-                EntryId base, Digest digest, long expectedSequence, RecordStore store, boolean wasDeferred) {
+        private void checkCustomer(String event, Digest digest, long expectedSequence, RecordStore store) {
             long storedSequence = getStoredSequence(digest, store);
             require(
                     Math.max(storedSequence, detachedSequences.getOrDefault(digest, 0L)) >= expectedSequence,
                     Invariant.MERGE,
-                    () -> machine + (wasDeferred ? " logs, after a reconciliation, the base " : " adopts the base ")
-                            + base + " with sequence " + storedSequence + " of " + digest + ", expected "
+                    () -> machine + event + " with sequence " + storedSequence + " of " + digest + ", expected "
                             + expectedSequence);
         }
 

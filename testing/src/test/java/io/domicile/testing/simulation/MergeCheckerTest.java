@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Entry;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.IndexedEntry;
 import io.domicile.protocol.wire.LogBase;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.storage.RecordStore;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class MergeCheckerTest {
@@ -32,8 +35,14 @@ class MergeCheckerTest {
                     .hasMessageContaining("adopts the base");
 
             leader.accept(createMembership(4, false));
-            follower.accept(createMembership(4, false));
-            assertThatThrownBy(() -> follower.accept(createBase(4))).hasMessageContaining("after a reconciliation");
+            SimulatedNode node = script.getNode(EU, 1);
+            MergeChecker.ShardLog restarted = checker.new ShardLog(node.machine);
+            LongConsumer applyThrough = index -> restarted.checkReconciledGroups(
+                    () -> List.of(
+                            GroupStatus.newBuilder().setAppliedIndex(index).build()),
+                    node.findShard(0).store);
+            applyThrough.accept(3);
+            assertThatThrownBy(() -> applyThrough.accept(4)).hasMessageContaining("ends the reconciliation");
         });
     }
 

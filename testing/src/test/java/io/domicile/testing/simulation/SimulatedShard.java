@@ -356,6 +356,7 @@ final class SimulatedShard implements Network {
                 skippedTickCount--;
                 return;
             }
+            mergeChecker.checkReconciledGroups(() -> shard.getStatus().getGroupsList(), store);
             writableTickCount += log.hasCapacity() ? 1 : 0;
             execute(this::runTick);
         }
