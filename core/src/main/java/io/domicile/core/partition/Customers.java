@@ -9,6 +9,7 @@ import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DeltaBase;
@@ -318,6 +319,14 @@ public final class Customers {
             open.records().add(mutations);
         }
         return open != null && !(open.isDelta() && isDamaged(digest));
+    }
+
+    /** Adds {@code mutations} to the import of a purge, which starts if {@code staged} is null. Only {@link #apply} installs it. */
+    RecordStore.Import stageRewrite(
+            Digest digest, int generation, RecordStore.@Nullable Import staged, Slice mutations) {
+        RecordStore.Import records = staged != null ? staged : store.beginImport(digest, generation);
+        records.add(store.sortMutations(mutations));
+        return records;
     }
 
     void discardImport(Digest digest) {

@@ -82,8 +82,7 @@ final class RecordRewrite implements ChangeObserver {
                     return true;
                 });
         nextKey = slice.nextKey();
-        target = target != null ? target : store.beginImport(digest, generation);
-        target.add(store.sortMutations(batch.getSlice()));
+        target = customers.stageRewrite(digest, generation, target, batch.getSlice());
     }
 
     /** Ends a rewrite that {@link #isComplete}, and returns its import. */

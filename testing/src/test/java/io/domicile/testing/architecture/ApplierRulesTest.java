@@ -47,6 +47,11 @@ class ApplierRulesTest {
         assertThat(listOtherCallers(Customers.class, methodName)).containsOnly("PartitionApplier");
     }
 
+    @Test
+    void onlyTheRewriteOfAPurgeStagesItsRecords() {
+        assertThat(listOtherCallers(Customers.class, "stageRewrite")).containsOnly("RecordRewrite");
+    }
+
     /** The range has no open replica, and therefore no applier or subscriber. */
     @Test
     void onlyTheReplicaLifecycleRemovesARange() {
