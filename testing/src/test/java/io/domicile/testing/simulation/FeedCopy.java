@@ -26,6 +26,7 @@ final class FeedCopy {
     private final NavigableMap<Long, Map<ByteString, StoredRecord>> recordsByTime = new TreeMap<>();
 
     private long eventTime;
+    private boolean hasEvent;
 
     /** No earlier cut is exact for this customer. */
     private long completeTime;
@@ -51,6 +52,7 @@ final class FeedCopy {
             case CHANGE_EVENT_TYPE_SNAPSHOT -> applySnapshot(event);
             default -> applyDeparture(event);
         }
+        hasEvent = true;
     }
 
     boolean isExactAt(long time) {
@@ -163,8 +165,10 @@ final class FeedCopy {
         environment.addCount("feed_breaks", 1);
         // A feed that starts during a quarantine has had no event for it.
         return hasBreak
-                || Quarantine.isQuarantined(
-                        history.getState(customer.digest(), eventTime).header().getPlacement());
+                || (!hasEvent
+                        && Quarantine.isQuarantined(history.getState(customer.digest(), eventTime)
+                                .header()
+                                .getPlacement()));
     }
 
     private Collection<AppliedHistory.State> listStatesUpTo(long time) {
