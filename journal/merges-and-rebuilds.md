@@ -64,5 +64,7 @@ On an idle machine and under 30,000 operations/s, `scale-rebuild` reached 160,00
 
 ## What remains
 
+- In a profile of 1.2 GB of `bank` customers, the receiver's loop took 3.8 s, half of it in receiving and decrypting frames, and its compilers 7.4 s. The run had 14 cores of steal, so its times on the clock are void.
+- Why a rebuild of small customers is slower under requests (160,000/s) than without (280,000/s, on another machine) was not profiled.
 - An absent customer still passes through a loaded `Customer` and its `Changes`. Adding its index entry directly would save perhaps a third of the loop's time.
 - Customers above 512 KiB are scanned on the sender's loop.
