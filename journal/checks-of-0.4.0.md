@@ -112,3 +112,45 @@ A model that wrote neither made one run of each on `6dc17495`, with nine local p
 |---|---|
 | `bin/fault-test --duration 200`, seed 1688397457 | Passed, with 27 faults, 272 finished and 64 aborted moves, and 29 erasures. The proxy saw 1.6 M markers inside jurisdictions and 535,000 across borders, none at a node that may not have it. Its load is too light for a backlog on disk. |
 | `bank` with 30,000 customers, 24,000 operations/s, 55 moves/s and heaps of 1 GiB. `eu-1` was away for 80 s. | No violation and no miss. The survivors read 186,000 entries from their logs, 31,000 of them purged, and nobody merged. The search of 3.7 GB found every customer in its own jurisdiction and nowhere else. It does not observe the traffic. |
+
+## Backups, retention, the feed and roles
+
+A model that wrote none of this code followed the manual on `2457d6e8`, with nine local processes, one backup agent and emulated delays, on four cores of a
+shared machine. Two runs of 150 and 170 s recorded HTTP calls, 40% of the payments in batches. Their 20 faults were kills of a node, of all `eu` nodes and of the
+agent, pauses of a node and of the agent, and wipes.
+
+| Finding | Result |
+|---|---|
+| A purge kept a record that had expired and was not yet deleted. Its value was on disk after 33 of 47 purges. | Fixed in `66611254`. |
+| A move that a hold had aborted had no audited abort. `region recover --audit-logs` quarantined all four such customers as `undone_move`. | Fixed in `66611254` and `77b6f4eb`. |
+| Reads returned a record up to 6 ms after its deadline, and `backup export` printed one that had expired since its `--at`. | Documented. |
+| After wipes and recoveries in `eu`, an added jurisdiction needed `founding-confirmed`. Only the nodes' logs said so. | Documented. `status` and `local start` do not name the cause. |
+
+| Subject | What passed |
+|---|---|
+| Payments across customers | 10,006 were acknowledged and 4,791 refused, beside 168 move requests. Each balance matched its ledger, and each ledger the answers. 477 reads of eight balances had the right sum. |
+| Feed | 21,172 changes were in order and never behind a resolved time, and reproduced the records. The balances added up at 4,054 cuts. |
+| Backups | 20 exports of eight customers, 12 of them at a time just after a fault, equalled the feed's cut. Two restores kept deadlines, holds and earlier idempotency keys, and refused undone ones. |
+| Byte search at `done` | After 12 moves, 14 erasures and 47 purges, no node or agent had an overwritten, deleted or read value, a deleted key or a hold's name. The search misses a marker that a log sector cuts, which was 5 of 100. |
+| Holds | In 238 races with an erasure, a purge or a move, no customer with an acknowledged hold was erased or moved. |
+| `backup seed` | With and without `--at`, after all `eu` disks were wiped under load: one cut with every earlier payment, its idempotency keys, holds and deadlines, and no byte of a later purge, move or erasure. |
+| Roles and batches | 38 requests of `reader` and `operator`; oversized batches; 128 calls with one idempotency key took effect once. |
+| `jurisdiction add`, `node set-address` | Moves to and from the new jurisdiction finished. None of 5,274 increments during `enable` and the change of address was lost. |
+| Planted violations | The checker found all 14 in the recorded data, and the seed's checker a cut that was shifted by 1 s in either direction. |
+
+Not covered: a rolling upgrade or rollback, the Java client's calls, network partitions, wrong clocks, a full or damaged agent, several agents, `backup remove`, a reader or an agent
+that is away for longer than the retention, a restore in several changes, and `partial_transaction`. Only two payments were retried after `outcome_unknown`.
+
+The model also read the changes of existing tests from `6dc17495` to `2457d6e8`. The benchmark's limits and pass rules are as strict as at `7ccbac39`. So is
+`docs/promises.md`, except that the allowed set now includes the issuer of an id whose creation never happened or was lost.
+
+| Test | Judgement |
+|---|---|
+| `MergeChecker` | The deferral is justified. A deferred check never runs if the replica restarts first, or logs no later base. |
+| `FeedCopy` | Stricter about transactions. It accepted a snapshot after any event during a quarantine, and now does so only as the first event. |
+| The harness's `TransferWorkload` | Narrower: it no longer abandons a transfer after its credit. |
+| `TopologyHolderTest` | Narrower, like the product: a node reports only its own edited address, and only at its start. |
+| `ApplierRulesTest` | It exempts the whole package `core.backup`. |
+| `ReceiptChecker` | It accepts any retired backup, but `BackupChecker` requires that its disk is retired. |
+| `LoggedWrites`, `MapTracker`, `FeedIT`, `StreamTest`, `DiskBacklogTest`, `UncommittedCutoverRecoveryTest`, `ImportExportIT`, `SimulatedNode`, `ConsoleIT`, `KnownReplicationFaultsTest` | As strict, for the changed behaviour. `MapTracker` ignores only the features, which change without a version. |
+| `StoppedClockTest`, `ResidenceFiltersTest`, `BalancerTest`, `DueWorkTest`, `RestoredDeploymentIT`, and `RoleTest` in place of one test of `CommandValidationTest` | Stricter. |
