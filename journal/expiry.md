@@ -20,3 +20,8 @@ Only the chosen options were built.
 | An idle journal | One empty change | Deleting its records: a disk read and a marker for each. Dropping them by each replica's clock: the scrubber would find differences. |
 
 The index has eight packed fields with four bits of length each. The two new numbers use the lengths 9 to 15, so a header without them keeps its size.
+
+## One deadline for many records
+
+In one run with three nodes of one shard on 4 cores of a busy machine, 120,000 records had the same deadline: 100,000 of one customer, and one each of 20,000 others.
+Without a request, all were deleted within about 4 s, according to `records_expired`, which was polled every 1 to 2 s.

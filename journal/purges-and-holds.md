@@ -43,3 +43,9 @@ retry of a payment. So a result records whether it has a get, and only those los
 
 A hold that blocks moves first aborted a running move. The audit log then showed that move without an abort, so a recovery quarantined the customer as `undone_move`.
 Such a hold is now refused until the operator has aborted the move.
+
+## Measurements
+
+One run with three nodes of one shard on 4 cores of a busy machine. The purge of a customer with 200,000 records of 1 KB took 9.1 s from `started_at` to `finished_at`,
+and that of a customer with one record 2.3 s. The slowest of 150 reads of the large customer took 1.1 s, and of another customer 0.14 s. A deleted value was in three
+files before the purge and in none after it, and an export still had 200,000 records.
