@@ -418,10 +418,11 @@ public final class Leader {
         blockedByStall = needsStalledFollower()
                 || ((isStorageStalled || nowMillis - lastProgressMillis >= COMMIT_TIMEOUT_MILLIS)
                         && needsStalledVoter());
-        // Another leader could not commit without space or past a stalled disk either, and would not even serve reads.
+        // Another leader could not commit without space, past a stalled disk or during a merge either, and would not
+        // even serve reads.
         if (!isIdle && needsStalledVoter()) {
             commitTimer.start(nowMillis, STALLED_COMMIT_TIMEOUT_MILLIS);
-        } else if (isIdle || capacity.blocksCommit(state.getMembership())) {
+        } else if (isIdle || capacity.blocksCommit(state.getMembership()) || needsMergingFollower()) {
             commitTimer.start(nowMillis, COMMIT_TIMEOUT_MILLIS);
         }
         if (lease.isQuorumLost()) {
@@ -509,6 +510,24 @@ public final class Leader {
             }
         }
         return false;
+    }
+
+    /** Returns whether a follower reports a running merge, and the reachable voters without one are no quorum. */
+    private boolean needsMergingFollower() {
+        for (Replicator replicator : replicators.getAll()) {
+            if (replicator.isMerging()) {
+                return Quorums.computeQuorumValue(state.getMembership(), this::countAppendingReplica) == 0;
+            }
+        }
+        return false;
+    }
+
+    private long countAppendingReplica(int replicaId) {
+        Replicator replicator = replicators.findReplicator(replicaId);
+        if (replicator != null) {
+            return replicator.isReachable() && !replicator.isMerging() ? 1 : 0;
+        }
+        return replicaId == identity.getReplicaId() ? 1 : 0;
     }
 
     private long countWritableReplica(int replicaId) {
