@@ -46,7 +46,7 @@ restart, and a peer frame of 228 ms in the other.
 
 ## The workloads on 0.4.0
 
-All runs here had one shard per node and heaps of 2 GiB, and shared a 32-core machine with other work, at a load average of 50 to 200. None had a violation or a miss.
+All runs here had one shard per node and heaps of 2 GiB, and shared a 32-core machine with other work, at a load average of 50 to 200. None had a violation. Those on an idle machine are marked.
 
 | Workload | Commit | Runs | Result |
 |---|---|---|---|
@@ -67,6 +67,8 @@ Each row is one run, and includes the changes above it. Only the last passed. Ad
 | The same, with larger checkpoint steps | 1.2 | The first tick 15, two imports 51 and 43, two others 11 | The first tick builds the shard's status, whose code was not linked yet. |
 | The warm-up builds a status (`3f467235`) | 0.3 | At most 10 | |
 
+On an idle machine, `b67671ed`, which has all of these changes, **failed again** with a step of 10 to 20 ms. That run did not name the step.
+
 The warm-up delays the start of a node with an empty or distrusted disk by about 4 s. **The cause of the single imports of 40 to 50 ms is unknown,** so one pass does not show that
 they are gone. We suspect the first touch of a huge page of the index. No run had an election, except the profiled one: a node died 2 s after the profiler was attached, without a message.
 
@@ -82,6 +84,8 @@ The returning node must apply 6.4 M entries, nearly each for another customer. R
 | The same * | About 17 | 110,000 | About 75 |
 | Checkpoint steps of 1,024 customers in place of 256 * | 16 | 120,000 | About 69 |
 | Also a faster open, and writebacks of 2 MiB (`5ded7b25`) | 12 | 65,000 to 95,000 | About 80. All processes of the machine, the generator included, also stalled for 3.5 s. |
+| Also the shorter schedule below (`6bc93dc9`), at a load average of 20 to 50 | Not noted | Not noted | **59.7: passed** |
+| `b67671ed` on an idle machine, beside three other clusters | 7 | Not sampled | **48.6: passed** |
 
 The checkpoint is the bound: unsaved changes stay at two checkpoint sizes, where a follower stops applying its backlog. The store's thread and the loop take turns, and ran for
 35% and 11% of the time. The process waited for a core for 60% of the time, and read nothing from the disk. We had guessed that the handovers between the threads,
@@ -89,6 +93,19 @@ and then the device, were the limit; larger steps and writebacks gained little o
 
 The pacer's 40 s began when the node listened, so a start of over 20 s could never meet the limit. A follower now reports the duration of its start, and the schedule shrinks by it.
 A start of up to 4 s, as in `bank` on one machine, changes nothing. That change has no measured gain of its own.
+
+### A second failure during a merge
+
+A leader stepped down after 2 s without a commit, also when its only reachable follower was merging. It was elected again 0.6 to 1 s later, and so on until the merge ended.
+It now keeps its term while every quorum needs a follower that reports a running merge. A Raft script fails without that. Each row is one run of `scale-second-failure-merge`, and all failed.
+
+| Build | Steal | Elections without a fault | Write outage, s | Misses |
+|---|---|---|---|---|
+| `b67671ed`, on an idle machine | 0.0 | 18 | 6.5 | Not noted |
+| `ae43f0f9` | 0.1 | 59 | 15.1 | 192,982 |
+| The same with the change | 7.2 | 0 | 16.5 | 275,826 |
+
+The outage is the duration of the merge, which this does not shorten. A simulator script with a slow link could not show the bug, since a slow link suspends the timeout.
 
 ## A short `bank`
 
