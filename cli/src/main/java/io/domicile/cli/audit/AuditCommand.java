@@ -5,6 +5,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.backup.AgentFiles;
 import io.domicile.storage.directory.DiskPaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,7 +26,7 @@ import picocli.CommandLine.ParseResult;
 public final class AuditCommand implements Callable<Integer>, CheckedOptions {
     private final Console console;
 
-    @Option(names = "--config", paramLabel = "FILE", description = "The node.json of the node to audit.")
+    @Option(names = "--config", paramLabel = "FILE", description = "The node.json or backup.json of what to audit.")
     private @Nullable Path configFile;
 
     @Option(
@@ -43,7 +45,8 @@ public final class AuditCommand implements Callable<Integer>, CheckedOptions {
             names = "--dir",
             paramLabel = "DIR",
             defaultValue = "${env:DOMICILE_DIR}",
-            description = "Without --config: a local cluster, all of whose nodes are audited. [DOMICILE_DIR]")
+            description =
+                    "Without --config: a local cluster, all of whose nodes and backup agents are audited. [DOMICILE_DIR]")
     private @Nullable Path root;
 
     public AuditCommand(Console console) {
@@ -61,6 +64,12 @@ public final class AuditCommand implements Callable<Integer>, CheckedOptions {
     public Integer call() throws IOException {
         List<AuditReport.NodeReport> nodes = new ArrayList<>();
         for (Path file : listConfigFiles()) {
+            if (file.endsWith(AgentFiles.CONFIG_FILE)) {
+                AgentFiles files = AgentFiles.forConfigFile(file);
+                nodes.add(BackupAudit.auditRepository(
+                        files, Objects.requireNonNullElse(dataDirectory, files.findDataDirectory())));
+                continue;
+            }
             NodeConfig config = NodeConfig.read(file);
             CommandException.requireArgument(
                     (walDirectory != null) == (dataDirectory != null && config.walDirectory() != null),
@@ -94,8 +103,10 @@ public final class AuditCommand implements Callable<Integer>, CheckedOptions {
             throw CommandException.createInvalidArgument("name what to audit, with --config FILE or --dir DIR");
         }
         ClusterDirectory cluster = ClusterDirectory.open(root);
-        return cluster.topology().listNodes().stream()
-                .map(cluster::getConfigFile)
+        Stream<Path> agentFiles = cluster.topology().jurisdictions().stream()
+                .flatMap(map -> map.listActiveBackups().stream())
+                .map(backup -> cluster.getAgentFiles(backup.name()).getConfigFile());
+        return Stream.concat(cluster.topology().listNodes().stream().map(cluster::getConfigFile), agentFiles)
                 .toList();
     }
 }

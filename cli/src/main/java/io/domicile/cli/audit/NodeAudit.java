@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -95,18 +96,27 @@ final class NodeAudit {
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.SPARE_FILE_NAME));
         metadataFiles.add(directory.getPath().resolve(TopologyHolder.PREVIOUS_FILE_NAME));
+        return findUnexpectedFiles(
+                directory.getPath(),
+                root,
+                path -> metadataFiles.contains(path)
+                        || OPERATOR_LOG
+                                .matcher(directory.getPath().relativize(path).toString())
+                                .matches()
+                        || scannedDirectories.contains(path.getParent()));
+    }
+
+    /** Names the files below {@code root} relative to {@code base}. */
+    static List<Finding> findUnexpectedFiles(Path base, Path root, Predicate<Path> isExpected) throws IOException {
         try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (path, attributes) -> {
-            boolean isExpected = metadataFiles.contains(path)
-                    || OPERATOR_LOG
-                            .matcher(directory.getPath().relativize(path).toString())
-                            .matches()
-                    || scannedDirectories.contains(path.getParent());
-            return attributes.isRegularFile() ? !isExpected && attributes.size() > 0 : !attributes.isDirectory();
+            return attributes.isRegularFile()
+                    ? !isExpected.test(path) && attributes.size() > 0
+                    : !attributes.isDirectory();
         })) {
             return files.sorted()
                     .map(file -> new Finding(
                             Finding.Kind.UNEXPECTED_FILE,
-                            directory.getPath().relativize(file).toString(),
+                            base.relativize(file).toString(),
                             null,
                             "no node writes this file"))
                     .toList();

@@ -46,9 +46,9 @@ final class ShardAudit {
         }
     }
 
-    private ShardAudit(ReadOnlyDataDirectory directory, int shardIndex, Predicate<Digest> isHeldByShard) {
-        root = directory.getPath();
-        storeDirectory = directory.getStoreDirectory(shardIndex);
+    private ShardAudit(Path root, Path storeDirectory, Predicate<Digest> isHeldByShard) {
+        this.root = root;
+        this.storeDirectory = storeDirectory;
         store = SegmentScanner.scanDirectory(FileDisk.openReadOnly(storeDirectory));
         rules = new ResidenceRules(isHeldByShard, store.headers());
     }
@@ -57,12 +57,18 @@ final class ShardAudit {
     static List<Result> auditShards(
             ReadOnlyDataDirectory directory, LogDirectory log, IntFunction<Predicate<Digest>> holdingTests) {
         List<ShardAudit> audits = IntStream.range(log.firstShardIndex(), log.firstShardIndex() + log.shardCount())
-                .mapToObj(index -> new ShardAudit(directory, index, holdingTests.apply(index)))
+                .mapToObj(index -> new ShardAudit(
+                        directory.getPath(), directory.getStoreDirectory(index), holdingTests.apply(index)))
                 .toList();
         long logBytes = scanLog(log.path(), audits);
         return IntStream.range(0, audits.size())
                 .mapToObj(index -> audits.get(index).finishAudit(log.path(), index == 0 ? logBytes : 0))
                 .toList();
+    }
+
+    /** Audits a store that has no log. */
+    static Result auditStore(Path root, Path storeDirectory, Predicate<Digest> isHeldByShard) {
+        return new ShardAudit(root, storeDirectory, isHeldByShard).finishAudit(storeDirectory, 0);
     }
 
     private static long scanLog(Path logDirectory, List<ShardAudit> audits) {

@@ -255,6 +255,15 @@ class BackupIT {
                         .requireSuccess()
                         .stdout())
                 .contains(value);
+        String config = agentDirectory.resolve("backup.json").toString();
+        assertThat(CommandResult.runInProcess("audit", "--config", config).stderr())
+                .contains("is running");
+        CLUSTER.runLocal("kill", AGENT).requireSuccess();
+        Files.writeString(agentDirectory.resolve("data/stray"), value);
+        assertThat(CommandResult.runInProcess("audit", "--config", config).stdout())
+                .contains("unexpected_file")
+                .doesNotContain("not_resident", "erased_generation");
+        Files.delete(agentDirectory.resolve("data/stray"));
     }
 
     /** {@code fault} runs before the move. If it has stopped the agent, the move must wait for its restart. */
