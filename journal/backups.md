@@ -45,3 +45,19 @@ tombstone.
 A purge raises the generation of a resident. Erasing on its request would remove the customer's only backup, for as long as the agent lags or its volume is
 full. So that request waits until the feed has brought the new header. The snapshot follows in the same page or in the next window, and the customer is in
 no backup between the two.
+
+## Measurements
+
+There is one run: 60,000 bank customers in one jurisdiction, one shard, and a profiler attached. The agent shared 4 cores with 3 nodes, at a load average of 52.
+
+| Quantity | Target | Result |
+|---|---|---|
+| First backup | 150 MB/s | 736 MiB of repository files in about 9 s, or 85 MB/s. The shard's thread used 3.8 s of CPU. |
+| Lag | 15 s | 0.7 to 1.8 s when idle. Not measured under load. |
+| `done` p99 with an agent | 5 s | Not measured |
+
+## Open
+
+- Seed 193 once failed the liveness check, because the feed of `eu` lacked a last state. It passed after a rebase, and the cause is unknown.
+- Only 55 seeds with an agent were checked one by one, before the change for purges.
+- A full repository and damaged metadata are tested only in the simulator.
