@@ -53,6 +53,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Slow nodes](slow-nodes.md)
 - [Spreading maps, and restarting nodes unnoticed](maps-and-restarts.md)
 - [Disk identity and witnesses](disk-identity.md)
+- [The restart of a jurisdiction](restart.md)
 
 ## Disaster recovery
 
@@ -74,6 +75,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [Roles `reader` and `operator`](roles.md)
 - [The web console: nine regions on one page](web-console.md)
 - [Client packaging](client-packaging.md)
+- [Purges and legal holds](purges-and-holds.md)
+- [Rolling upgrades, added jurisdictions and addresses](feature-levels.md)
 
 ## Speed
 

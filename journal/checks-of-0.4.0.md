@@ -146,7 +146,7 @@ The model also read the changes of existing tests from `6dc17495` to `2457d6e8`.
 
 | Test | Judgement |
 |---|---|
-| `MergeChecker` | The deferral is justified. A deferred check never runs if the replica restarts first, or logs no later base. |
+| `MergeChecker` | The deferral is justified. A deferred check never ran if the replica restarted first, or logged no later base. `511f0edf` closes both gaps. |
 | `FeedCopy` | Stricter about transactions. It accepted a snapshot after any event during a quarantine, and now does so only as the first event. |
 | The harness's `TransferWorkload` | Narrower: it no longer abandons a transfer after its credit. |
 | `TopologyHolderTest` | Narrower, like the product: a node reports only its own edited address, and only at its start. |
@@ -154,3 +154,15 @@ The model also read the changes of existing tests from `6dc17495` to `2457d6e8`.
 | `ReceiptChecker` | It accepts any retired backup, but `BackupChecker` requires that its disk is retired. |
 | `LoggedWrites`, `MapTracker`, `FeedIT`, `StreamTest`, `DiskBacklogTest`, `UncommittedCutoverRecoveryTest`, `ImportExportIT`, `SimulatedNode`, `ConsoleIT`, `KnownReplicationFaultsTest` | As strict, for the changed behaviour. `MapTracker` ignores only the features, which change without a version. |
 | `StoppedClockTest`, `ResidenceFiltersTest`, `BalancerTest`, `DueWorkTest`, `RestoredDeploymentIT`, and `RoleTest` in place of one test of `CommandValidationTest` | Stricter. |
+
+The model did not review the later changes of `MergeTest` (one wait rose from 500 to 1,500 ms), `BorderRulesTest` (it lists the jurisdiction names in a notice) and `MergeChecker`.
+
+## Simulator failures without a confirmed cause
+
+Each appeared once on a branch, and a rebase changed the seed's schedule before it was explained or its fix was confirmed.
+
+| Seed | Failure | State |
+|---|---|---|
+| 193 | `LIVENESS`: the feed of `eu` lacked a customer's last state. | Not diagnosed. |
+| 1087 | A backup had a resident without records at a published restore point. | `e27f63e0` fixes the cause that the code suggests. |
+| 164 | A page of the feed looped without end. | `ac08adfe` ends the loop. It has no regression test. |
