@@ -121,8 +121,8 @@ agent, pauses of a node and of the agent, and wipes.
 
 | Finding | Result |
 |---|---|
-| A purge kept a record that had expired and was not yet deleted. Its value was on disk after 33 of 47 purges. | Fixed in `66611254`. |
-| A move that a hold had aborted had no audited abort. `region recover --audit-logs` quarantined all four such customers as `undone_move`. | Fixed in `66611254` and `77b6f4eb`. |
+| A purge kept a record that had expired and was not yet deleted. Its value was on disk after 33 of 47 purges. | Fixed in `66611254`. On `cadf894d`, none of 6 purges in a run of 60 s with four faults kept it, and none of 12 that followed a deadline by 0.1 to 2 s. |
+| A move that a hold had aborted had no audited abort. `region recover --audit-logs` quarantined all four such customers as `undone_move`. | Fixed in `66611254` and `77b6f4eb`. Such a hold is now refused. A recovery after another unaudited abort was not run on real processes. |
 | Reads returned a record up to 6 ms after its deadline, and `backup export` printed one that had expired since its `--at`. | Documented. |
 | After wipes and recoveries in `eu`, an added jurisdiction needed `founding-confirmed`. Only the nodes' logs said so. | Documented. `status` and `local start` do not name the cause. |
 
@@ -137,6 +137,10 @@ agent, pauses of a node and of the agent, and wipes.
 | Roles and batches | 38 requests of `reader` and `operator`; oversized batches; 128 calls with one idempotency key took effect once. |
 | `jurisdiction add`, `node set-address` | Moves to and from the new jurisdiction finished. None of 5,274 increments during `enable` and the change of address was lost. |
 | Planted violations | The checker found all 14 in the recorded data, and the seed's checker a cut that was shifted by 1 s in either direction. |
+
+Six black-box checks of earlier bugs ran on `cadf894d`, two clusters at a time on the same four cores. Five showed no bug: disk space after deletions, an export
+under writes, homes during an import, slow downloads and a wrong cluster secret. The check of readiness with slow disks has no result, because its control
+failed under that load.
 
 Not covered: a rolling upgrade or rollback, the Java client's calls, network partitions, wrong clocks, a full or damaged agent, several agents, `backup remove`, a reader or an agent
 that is away for longer than the retention, a restore in several changes, and `partial_transaction`. Only two payments were retried after `outcome_unknown`.
