@@ -117,3 +117,92 @@ At 500,000/s the servers use 26 µs per operation, four times the cost model's.
 2. At 500,000/s a survivor's loop needs about a quarter less work: move the follower's work, or encryption and sending, to another thread.
 3. The outage is 550 ms of lease and election, plus a backlog that meets cold caches.
 4. A purge has no size limit, so on a slow node no move of a large batch is `done` before all are.
+
+## Figures of earlier versions
+
+Nine nodes without reserved CPUs, alternating on one machine. The commit p99 and the bytes are those of the early 0.4.0.
+
+| 300,000/s, in order | Steal, in cores | Read p50; p99 of the worst region | Write p50; p99; p99.9 | Longest write outage | Shard µs per read; write; cycle |
+|---|---|---|---|---|---|
+| 0.4.0 | 0.04 | 1.1; 3.9 | 3.4; 16.8; 55 | 801 ms | 5.4; 37.6; 65 |
+| 0.3.0 | 0.01 | 1.0; 3.7 | 3.2; 24.3; 216 | 933 ms | 4.8; 32.5; 57 |
+| 0.4.0 | 0.01 | 1.0; 3.8 | 3.2; 34.0; 630 | 945 ms | 4.9; 34.4; 59 |
+| 0.3.0 | 0.01 | 1.0; 2.9 | 3.1; 14.7; 39 | 912 ms | 4.7; 32.2; 56 |
+| 0.4.0 | 0.01 | 1.0; 8.1 | 3.3; 26.4; 76 | 851 ms | 5.0; 35.2; 60 |
+
+Every run failed, and none had a violation, a miss or an election without a fault. 0.4.0 is commit `b5ba9f28`, which precedes the bounds on loop steps.
+With it, `eu-1` caught up in 41 to 44 s, and the p99 were 51 to 63 ms for a re-home's stall, 335 to 360 ms for a move's stall, and 2.9 to 3.3 s
+from a move's request to `done`. The servers used 12 cores, a write cost 6.1 KB on the device, and the commit p99 was 7.5 ms.
+
+These are from 0.3.0 and earlier releases.
+
+| One run each | Result | Steal | Worst region's p99, read / write | What fails |
+|---|---|---|---|---|
+| `bank`, 350,000/s | Failed | 2.5 | 63 / 227 | Latency, and `done` at 7.0 s |
+| `bank`, 400,000/s | Failed | 0.1 | 6.1 / 19.5 | Writes in every jurisdiction; reads in `eu` during the catch-up |
+| `bank-steady`, 500,000/s | Failed | 0.0 | 4.8 / 42.5 | Writes in every jurisdiction from the second minute on, and `done` at 5.4 s |
+
+| Cost | `bank`, 300,000/s | `bank-steady`, 500,000/s | Target |
+|---|---|---|---|
+| Server CPU time per operation, with [spinning](architecture.md) | 40 µs | 26 µs | 10 µs |
+| Shard time per read | 4.4 µs | 3.9 µs | 2.5 µs |
+| Shard time per write, on three replicas | 29 µs | 22 µs | 20 µs |
+| Shard time per cycle, without spinning | 51 µs | 57 µs | 60 µs |
+| Generator and client per operation | 12 µs | 9.9 µs | 5 µs |
+| Server allocation per operation | 0.8 KB | 0.7 KB | 0 |
+| Device bytes per write | 5.8 KB | 5.7 KB | 4 KB |
+| Device write requests per second | 21,000 | 20,000 | 22,000 |
+| Commit p99 | 3 ms | 7.5 ms | 2 ms |
+
+The first column is from a passing run. Device bytes per write keep rising after five minutes, as cleaning grows. At 30,000
+operations/s, the servers use 4.7 cores (one run of 60 s with 100,000 customers).
+
+| Workload | Result | Limit |
+|---|---|---|
+| `second-failure`, `--rate 300000 --duration 70` | Write outage of 1.1 s. The run was void, with a write p99 of 10.7. | 3 s |
+| `restart`, 2 M customers, 8 cores | The node leads after 6.3 to 8.8 s, in three restarts | 10 s |
+| `bank`, `--rate 250000 --duration 150 --clients-per-region 22` | **No passing run:** one failed in `eu`, and one after further changes was void | Passes |
+| `bank-moves`, 550 moves/s, `--rate 175000 --duration 60`, with a profiler | **Missed:** `done` p99 of 8.1 s; other customers' write p99 of 13 | 5 s; 10 |
+| `overload.json`, nodes on 6 cores, 2 to 3.6 cores of steal | **Missed:** the worst second has 71% of the mean goodput; normal after 5 s | 80%; 3 s |
+| `hot-customer.json`, 8 cores, five runs | **Missed:** other customers' write p99 of 8 to 27 | 10 |
+| `large-values.json`, 8 cores, two runs | **Missed:** small writes' p99 of 19 to 26 | 10 |
+
+## Third round
+
+The changes have their own entries: [CPUs and cycles](cpu-layout.md), and [the log](write-tail.md#third-round). All machines were 32-core AMD EPYC virtual machines, a new one
+per group of runs. No run had a violation. Nodes are given per region of `eu`, `us` and `br`, and p99 is the worst region's, as read / write.
+
+Only summaries remain of the first runs:
+
+| Commit | Operations/s; nodes | Steal | Result |
+|---|---|---|---|
+| `2c8189dd` | Six short runs at up to 600,000 | 0.4 to 3.3 | All failed. Nine shards collapsed at 600,000/s; 15 and 18 had no miss. |
+| `7249eb7b` | 200,000; 1, 1, 1 | 1.7 | Void |
+| `91b84ad6` | 180,000 without faults | 7 to 15 | Void |
+| `a09c3cb0` | 300,000 without faults; 1, 1, 1 | Low | Passed a short run, at 2.4 / 8.0 |
+| `a09c3cb0` | 300,000 for 150 s; 1, 1, 1 | Low | Failed, at 4.3 / 11 |
+| `a09c3cb0` | 500,000 for 50 s; 2, 1, 1 | Low | Failed, at 5.2 / 13 |
+
+A last comparison of that time with 0.3.0, at 250,000/s, left no record.
+
+| Version | Operations/s; seconds; customers | Nodes | Steal | p99 | KB per write | Result |
+|---|---|---|---|---|---|---|
+| Before `f92e96de` | 300,000; 130; 500,000 | 1, 1, 1 | 0.26 | 8.8 / 22 | 4.4 | Failed, after the restart |
+| With `ce7f2fea` | The same | 1, 1, 1 | 1.0 | 11.6 / 31 | 4.4 | Void |
+| Before `f92e96de` | 450,000 without faults; 96; 500,000 | 2, 1, 1 | 0.23 | 7.4 / 16.6 | 4.0 | Failed, with changing settings |
+| With `ce7f2fea` | 500,000; 130; 500,000 | 2, 2, 1 | 0.22 | 31 / 52 | 4.3 | Failed |
+| `fa0cde6a` with cycles of 125 µs | 400,000 without faults; 60; 200,000 | 2, 1, 1 | 1.3 | 12.7 / 33 | 3.4 | Void, with changing affinities |
+| The same | The same; 48 | 2, 1, 1 | 2.2 | 12.0 / 30 | 3.5 | Failed: `done` took up to 14 s |
+| The same | 350,000; 80; 300,000 | 2, 1, 1 | 0.98 | 11.8 / 30 | 4.2 | Void |
+| The same, with `SCHED_IDLE` | The same | 2, 1, 1 | 0.46 | 138 / 152 | 4.1 | Failed, with elections |
+| The same, with `SCHED_IDLE` | 500,000; 80; 300,000 | 2, 2, 1 | 0.01 | 905 / 1,237 | 3.6 | Failed, with elections. In the outage, under 1% of the writes were slow in most windows. |
+| The same, with 198 clients | 300,000; 36; 200,000 | 2, 1, 1 | 0.01 | 7.0 / 14.8 | 4.2 | Failed |
+| `1cc975c1`, pinned like all below | 400,000; **full** | 2, 1, 1 | 0.07 | 6.4 / 34 | 4.9 | Failed: also `done` at 7.2 s. Caught up in 59 s. First run on its machine. |
+| The same | 320,000; 100; 300,000 | 2, 1, 1 | 0.03 | 3.4 / 15.0 | 4.4 | Failed in `eu` only |
+| The same | 300,000 without faults; 30; 200,000 | 2, 1, 1 | 0.33 | 219 / 233 | 4.2 | Failed; without `br`, 3.9 / 12.0 |
+| The same, with a feed consumer | The same | 2, 1, 1 | 0.24 | 7.3 / 16.3 | 6.2 | Failed |
+| `ae43f0f9` | 300,000; **full** | 2, 1, 1 | 0.14 | 18.2 / 74 | 4.7 | Failed: also `done` at 5.8 s in `us`. First run on its machine. |
+| The same | 240,000; **full** | 2, 1, 1 | 0.01 | 1.9 / 9.5 | 5.1 | **Passed** |
+| The same | 240,000; **full** | 2, 1, 1 | 0.01 | 2.5 / 10.4 | 5.1 | Failed in `eu-3` only |
+
+A sampler read the threads' statistics and two nodes' metrics in every window. These runs did not alternate with 0.3.0.

@@ -35,3 +35,26 @@ deletes all but 96 MiB of the log. The cause is not confirmed, and not fixed.
 In one run on a busy machine, other customers' write p99 was 11 to 15 ms alone, 15 beside a hot customer, and 40 beside six writes of 4 MiB per second.
 Spreading a large record over several commits was not built. By reasoning it gains little, since the later records of its shard and its group must
 still follow it. The value would have to be staged before its entry.
+
+## Third round
+
+The largest part of the steady tail was [waiting for a CPU](cpu-layout.md). The runs are listed in [the main job](main-job.md#third-round).
+
+| Change | Measurement | Decision |
+|---|---|---|
+| The log keeps a working set of 1.5 checkpoint sizes (`f92e96de`) | One short run of `bank` at 300,000/s each: 4,396 B per write before and 4,406 after. The burst of discards after the restart was absent before, and present after (90 MB/s). | Kept, **without a measured gain** |
+| `wal_directory` (the same commit) | Not measured: the machines have one device | Kept |
+| New entries follow a large one on the bulk connection (`ce7f2fea`) | `large-values.json`, one run each without steal: small writes' p99 was 13.8 before and 15.7 after | Taken out (`fa0cde6a`) |
+| Surplus log segments are deleted at 1 MiB/s instead of 10 (`ae43f0f9`) | Discards after a catch-up fell from 20 to 45 MB/s (at 400,000/s) to under 2 (at 300,000/s). The latency was not timed alone. | Kept. The same deletions take ten times as long. |
+
+A block trace of three short runs charged each commit write above 1.5 ms to the requests ahead of it. Discards had about half or more of that delay,
+with 1 to 2% of the requests. At 300,000/s the device got 86 MB/s of commits, 8 of their inodes, 70 from the stores, and 40 from the logs' maintenance, which also read 35.
+
+**Wrong guess:** that discards caused the worst windows, 5 to 15 s after the restart. With nine nodes, 18 to 36% of `eu`'s writes and up to 18% of its reads were slow then, with
+or without discards, and under 7% of the writes in `us`. The survivors were 70% busy, and probably ran the backlog's code for the first time.
+
+**Not fixed:** both full runs at 240,000/s had 2 to 9% slow writes in all jurisdictions near 205, 245 and 275 s, without steal or discards. The logs waited up to 50 ms there.
+The equal times suggest that the host writes back its cache after a fixed number of bytes. We could not observe it. Fewer bytes per write are the next step.
+
+The first full run on each new machine loaded its customers half as fast as later ones, and one loop had about 300 steps above 10 ms, against 1 or 2. The first touch of the machine's
+memory is the likely cause. Those were the only full runs at 300,000 and 400,000/s, so run a throwaway load first.
