@@ -51,7 +51,7 @@ A block trace of three short runs charged each commit write above 1.5 ms to the 
 with 1 to 2% of the requests. At 300,000/s the device got 86 MB/s of commits, 8 of their inodes, 70 from the stores, and 40 from the logs' maintenance, which also read 35.
 
 **Wrong guess:** that discards caused the worst windows, 5 to 15 s after the restart. With nine nodes, 18 to 36% of `eu`'s writes and up to 18% of its reads were slow then, with
-or without discards, and under 7% of the writes in `us`. The survivors were 70% busy, and probably ran the backlog's code for the first time.
+or without discards, and 3 to 9% of the writes in `us`. The survivors were 70% busy, and probably ran the backlog's code for the first time.
 
 **Not fixed:** both full runs at 240,000/s had 2 to 9% slow writes in all jurisdictions near 205, 245 and 275 s, without steal or discards. The logs waited up to 50 ms there.
 The equal times suggest that the host writes back its cache after a fixed number of bytes. We could not observe it. Fewer bytes per write are the next step.
