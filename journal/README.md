@@ -101,6 +101,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [What the fixes cost the main job](cost-of-fixes.md)
 - [Comparing with RheaKV and etcd](comparison.md)
 - [Figures of earlier releases](earlier-figures.md)
+- [Which threads run on which CPUs](cpu-layout.md)
 
 ## Scale
 
