@@ -53,3 +53,8 @@ applying 4.8 times.
 
 - The search after a recovery misses a surviving part that has moved abroad, and runs while customers are served.
 - A lazy forget, in the decider's next decide, would save the fourth entry. It needs open decisions outside the heap.
+
+## One run on an idle machine
+
+At `6cbd253e`, with the default shards, `transfers` at 40,000/s with a region loss was overloaded from its first window: a goodput of 20,402/s, 2,431,564 misses, and no violation.
+The cause is not profiled. On the same machine, a read in an HTTP batch of 128 cost 24.6 µs, and 57.5 µs in one of 16.
