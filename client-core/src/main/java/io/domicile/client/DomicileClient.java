@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class DomicileClient implements AutoCloseable {
     private final CustomerPager pager;
     private final FeedReader feed;
     private final PartSender partSender;
+    private final long requestTimeoutNanos;
 
     // Shared by all calls: a method reference per call would be one more cache miss on the I/O thread.
     private final BiFunction<ResponseView, RequestTrace, GetResult> getDecoder;
@@ -76,6 +78,7 @@ public final class DomicileClient implements AutoCloseable {
         pager = new CustomerPager(topology.getTopology(), sender, decoder);
         feed = new FeedReader(topology.getTopology(), decoder.getJurisdiction(), sender, encoder);
         partSender = new PartSender(topology.getTopology(), encoder, decoder, dispatcher, requestTimeoutMillis);
+        requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(requestTimeoutMillis);
         getDecoder = decoder::decodeGet;
         writeDecoder = decoder::decodeWrite;
         transactionDecoder = decoder::decodeTransaction;
@@ -237,12 +240,26 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     public CompletableFuture<ScanPage> scan(String customerId, ScanQuery query, RequestOptions options) {
+        if (options.maxReadBytes() > 0) {
+            return sender.createFuture(
+                    (response, trace) -> decoder.decodeScan(query, response, trace),
+                    listener -> scan(customerId, query, options, listener));
+        }
+        ScanJoiner joiner = new ScanJoiner(
+                query, partQuery -> readScanPart(customerId, partQuery, options), System.nanoTime() + requestTimeoutNanos);
+        return sender.unwrapFailure(joiner.readPage());
+    }
+
+    private CompletableFuture<ScanJoiner.Part> readScanPart(String customerId, ScanQuery query, RequestOptions options) {
         return sender.createFuture(
-                (response, trace) -> decoder.decodeScan(query, response, trace),
+                (response, trace) -> new ScanJoiner.Part(decoder.decodeScan(query, response, trace), response.getScanVersion()),
                 listener -> scan(customerId, query, options, listener));
     }
 
-    /** Reads one page, and passes it to {@code listener} without a copy. */
+    /**
+     * Reads one page, and passes it to {@code listener} without a copy. The page is one response, so omitted values count
+     * toward its 1 MiB.
+     */
     public void scan(String customerId, ScanQuery query, RequestOptions options, ResultListener listener) {
         ListenerCall call = ListenerCall.acquireCall();
 

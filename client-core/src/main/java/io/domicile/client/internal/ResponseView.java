@@ -23,6 +23,7 @@ public final class ResponseView {
     private static final int VERSION_TAG = (TransactionResult.VERSION_FIELD_NUMBER << 3) | VARINT;
     private static final int OPERATION_RESULT_TAG = (TransactionResult.RESULTS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
     private static final int SCAN_RECORD_TAG = (ScanResult.RECORDS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
+    private static final int SCAN_VERSION_TAG = (ScanResult.CUSTOMER_VERSION_FIELD_NUMBER << 3) | VARINT;
     private static final int HAS_MORE_TAG = (ScanResult.HAS_MORE_FIELD_NUMBER << 3) | VARINT;
 
     /** A failure has no records, so threads can share these. */
@@ -41,6 +42,7 @@ public final class ResponseView {
     private int incarnation;
     private int resultNumber;
     private long version;
+    private long scanVersion;
     private boolean hasMore;
     private @Nullable Response message;
 
@@ -78,6 +80,7 @@ public final class ResponseView {
         incarnation = 0;
         resultNumber = 0;
         version = 0;
+        scanVersion = 0;
         hasMore = false;
         records.resetRecords(response.getArray());
         message = null;
@@ -157,6 +160,11 @@ public final class ResponseView {
         return version;
     }
 
+    /** Returns {@link ScanResult#getCustomerVersion}. */
+    public long getScanVersion() {
+        return scanVersion;
+    }
+
     /** Returns whether a scan has another page. */
     public boolean getHasMore() {
         return hasMore;
@@ -204,6 +212,8 @@ public final class ResponseView {
                 records.readRecord(reader, isScan);
             } else if (tag == VERSION_TAG && !isScan) {
                 version = reader.readVarint();
+            } else if (tag == SCAN_VERSION_TAG && isScan) {
+                scanVersion = reader.readVarint();
             } else if (tag == HAS_MORE_TAG && isScan) {
                 hasMore = reader.readBool();
             } else {

@@ -66,7 +66,7 @@ final class ReadExecutor {
                 evaluateTransaction(customer, request, response);
             } else if (request.getScan().isExport()) {
                 exports.writePage(customer, request, response);
-            } else if (!scanPage.tryWritePage(request, customer.getExpiryCutoffMillis(), response)) {
+            } else if (!scanPage.tryWritePage(request, customer.getHeader().getVersion(), customer.getExpiryCutoffMillis(), response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
                 return false;
@@ -109,7 +109,7 @@ final class ReadExecutor {
             return;
         }
         try {
-            scanPage.tryWritePage(request, 0, responses.beginResponse());
+            scanPage.tryWritePage(request, 0, 0, responses.beginResponse());
         } finally {
             responses.discardResponse();
         }

@@ -25,6 +25,7 @@ final class ScanPage {
     private final List<ByteString> expiredKeys = new ArrayList<>();
     private long cutoffMillis;
     private boolean keysOnly;
+    private boolean hasMore;
     private int remainingCount;
     private long byteCount;
     private long readByteCount;
@@ -38,13 +39,14 @@ final class ScanPage {
      *
      * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}
      */
-    boolean tryWritePage(RequestView request, long expiryCutoffMillis, ProtoWriter response) {
+    boolean tryWritePage(RequestView request, long customerVersion, long expiryCutoffMillis, ProtoWriter response) {
         cutoffMillis = expiryCutoffMillis;
         ScanView scan = request.getScan();
         output = response;
         keysOnly = scan.getKeysOnly();
         remainingCount = scan.getLimit();
         byteCount = 0;
+        hasMore = false;
         int resultOffset = output.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
         ScanStatus status;
         try {
@@ -55,7 +57,11 @@ final class ScanPage {
         } finally {
             expiredKeys.clear();
         }
-        output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, status == ScanStatus.PAGE_FULL);
+        hasMore |= status == ScanStatus.PAGE_FULL;
+        output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, hasMore);
+        if ((hasMore && remainingCount > 0) || scan.getAfterKey().getLength() > 0) {
+            output.writeVarint(ScanResult.CUSTOMER_VERSION_FIELD_NUMBER, customerVersion);
+        }
         output.endPaddedMessage(resultOffset);
         readByteCount += byteCount;
         return status != ScanStatus.INTERRUPTED;
@@ -68,7 +74,7 @@ final class ScanPage {
 
     private boolean addRecord(RecordView record) {
         if (remainingCount == 0 || byteCount >= Limits.SCAN_PAGE_BYTES) {
-            output.writeBool(ScanResult.HAS_MORE_FIELD_NUMBER, true);
+            hasMore = true;
             return false;
         }
         if (Deadlines.hasPassed(Deadlines.decodeDeadline(record.getExpiresAtMillis()), cutoffMillis)) {
@@ -77,7 +83,7 @@ final class ScanPage {
             return expiredKeys.size() < RecordExpirer.MAX_BATCH_SIZE;
         }
         remainingCount--;
-        // Values count even when they are left out, because reading them occupies the shard.
+        // Values count even when they are left out, because reading them occupies the shard. The client joins such pages.
         byteCount += record.getKey().getLength() + record.getValue().getLength();
         if (keysOnly) {
             record.getValue().clear();
