@@ -3,6 +3,7 @@ package io.domicile.server.backup;
 import io.domicile.client.DomicileClient;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupShard;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.FatalErrors;
@@ -80,6 +81,7 @@ public final class BackupAgent {
                 .orElseThrow(() -> new IllegalArgumentException(
                         files.getTopologyFile() + " does not list this repository; repeat 'backup add'"));
         requireNotRetired(backup.retired());
+        requireSupportedLevel(storedTopology);
         return backup;
     }
 
@@ -107,7 +109,9 @@ public final class BackupAgent {
             while (true) {
                 Thread.sleep(MAINTENANCE_INTERVAL);
                 credentials.reloadChangedFiles();
-                storeTopology(client.getTopology());
+                Topology topology = client.getTopology();
+                requireSupportedLevel(topology);
+                storeTopology(topology);
                 requireNotRetired(askShards(BackupShard::isRetired).contains(true));
                 List<String> previous = problems;
                 problems = askShards(shard -> shard.createReport().getProblem());
@@ -146,6 +150,19 @@ public final class BackupAgent {
                 LOG.debug("Cannot store the maps: {}", e.toString());
             }
         }
+    }
+
+    /** An agent of an earlier release would store the events of a higher level without the parts that it does not know. */
+    private void requireSupportedLevel(Topology topology) {
+        int requiredLevel = topology.findJurisdiction(identity.jurisdiction())
+                .orElseThrow()
+                .features()
+                .required()
+                .level();
+        require(
+                requiredLevel <= FeatureSet.HIGHEST.level(),
+                "the cluster requires feature level " + requiredLevel + ", but this release supports only level "
+                        + FeatureSet.HIGHEST.level() + "; start the backup agent with the release of the nodes");
     }
 
     private void requireNotRetired(boolean isRetired) {
