@@ -133,3 +133,45 @@ The figures are the metrics of one node, sampled each minute from the fifth on.
 | Device bytes per write over the whole run, for three replicas | 10 KB. It is 6 KB until cleaning starts. |
 
 The run failed the latency limits, with a p99 of about 110 ms. The generator lagged by 80 ms, and builds ran on the same machine.
+
+## Import and export in 0.1.0
+
+With nine local nodes and the command on one 8-core virtual machine, and values of 128 bytes, three runs each gave:
+
+| Customers | `import`, records/s | `export`, records/s |
+|---|---|---|
+| 120,000 of 33 records | 197,000 to 217,000; the first import after the nodes' start, 86,000 | Not measured |
+| 40,000 of 33 records | 159,000 to 184,000 | 213,000 to 256,000 |
+| 200,000 of one record, which take two transactions each | 19,000 to 23,000 | Not measured |
+
+## The store alone
+
+Unless stated, the figures are from 8-core AMD EPYC virtual machines with ext4 and ZGC. Their hosts took up to 19% of the CPU time away,
+so tails are noisy. Each figure is one run unless it lists several.
+
+The data is in the page cache, and all three columns ran at once. The load offers 100,000 operations/s, one in six a write,
+and a purge of 55 customers each second. Its reads bypass the record cache.
+
+| | 20,000 customers of 10 KB | 200,000 customers of 10 KB | One customer of 1 M records, 1 GB |
+|---|---|---|---|
+| Read, median | 3.8 µs | 5.0 µs | 14 µs |
+| Read of a missing key, median | 2.8 µs | 3.8 µs | 8.7 µs |
+| Reverse scan of ten, median | 11 µs | 10 µs | 32 µs |
+| Write, median | 1.0 µs | 1.0 µs | 0.9 µs |
+| Operations/s reached | 100,000 | 100,000 | 57,000 |
+| Purge under load, median | 78 ms | 44 ms | |
+| Purge without load | 45-105 ms for 55 | 41-58 ms for 55 | 4.1 s |
+| Bytes written per erased customer | 17-21 KB | 12-14 KB | 1.4 GB |
+| Disk use / keys and values | 1.7 | 1.2 | 1.6 |
+
+Disk use includes a fixed allowance of up to five segments, but not the 64 spare bytes per customer.
+Customers with one small record take about 260 B each on disk, nearly all of it metadata.
+
+To repeat a measurement, with the scenario `bank`, `merchant` or `restart`, a count, and the seconds of load:
+
+```sh
+mvn -q -pl storage -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseZGC -XX:+UseCompactObjectHeaders \
+  -cp "storage/target/classes:storage/target/test-classes:$(cat storage/target/classpath)" \
+  io.domicile.storage.segment.SegmentStoreBenchmark /tmp/new-directory bank 20000 20
+```
