@@ -246,13 +246,17 @@ public final class DomicileClient implements AutoCloseable {
                     listener -> scan(customerId, query, options, listener));
         }
         ScanJoiner joiner = new ScanJoiner(
-                query, partQuery -> readScanPart(customerId, partQuery, options), System.nanoTime() + requestTimeoutNanos);
+                query,
+                partQuery -> readScanPart(customerId, partQuery, options),
+                System.nanoTime() + requestTimeoutNanos);
         return sender.unwrapFailure(joiner.readPage());
     }
 
-    private CompletableFuture<ScanJoiner.Part> readScanPart(String customerId, ScanQuery query, RequestOptions options) {
+    private CompletableFuture<ScanJoiner.Part> readScanPart(
+            String customerId, ScanQuery query, RequestOptions options) {
         return sender.createFuture(
-                (response, trace) -> new ScanJoiner.Part(decoder.decodeScan(query, response, trace), response.getScanVersion()),
+                (response, trace) ->
+                        new ScanJoiner.Part(decoder.decodeScan(query, response, trace), response.getScanVersion()),
                 listener -> scan(customerId, query, options, listener));
     }
 

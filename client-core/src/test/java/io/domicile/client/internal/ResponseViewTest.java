@@ -97,7 +97,8 @@ class ResponseViewTest {
         assertThat(view.getFailure()).isEqualTo(response.getFailure());
         assertThat(view.hasRedirect()).isEqualTo(response.hasRedirect());
         assertThat(view.getRedirect()).isEqualTo(response.getRedirect());
-        ScanResult.Builder scan = ScanResult.newBuilder().setHasMore(view.getHasMore()).setCustomerVersion(view.getScanVersion());
+        ScanResult.Builder scan =
+                ScanResult.newBuilder().setHasMore(view.getHasMore()).setCustomerVersion(view.getScanVersion());
         TransactionResult.Builder transaction = TransactionResult.newBuilder().setVersion(view.getVersion());
         RecordTable records = view.getRecords();
         for (int index = 0; index < records.getCount(); index++) {
@@ -135,7 +136,8 @@ class ResponseViewTest {
             case 0 ->
                 response.getFailureBuilder().setCodeValue(random.nextInt(14)).setDetail("detail");
             case 1 -> response.getRedirectBuilder().setSequence(drawLong());
-            case 2, 3 -> response.getScanBuilder().setHasMore(random.nextBoolean()).setCustomerVersion(drawLong());
+            case 2, 3 ->
+                response.getScanBuilder().setHasMore(random.nextBoolean()).setCustomerVersion(drawLong());
             default -> response.getTransactionBuilder().setVersion(drawLong());
         }
         for (int remaining = random.nextInt(4); remaining > 0; remaining--) {

@@ -66,7 +66,8 @@ final class ReadExecutor {
                 evaluateTransaction(customer, request, response);
             } else if (request.getScan().isExport()) {
                 exports.writePage(customer, request, response);
-            } else if (!scanPage.tryWritePage(request, customer.getHeader().getVersion(), customer.getExpiryCutoffMillis(), response)) {
+            } else if (!scanPage.tryWritePage(
+                    request, customer.getHeader().getVersion(), customer.getExpiryCutoffMillis(), response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
                 return false;

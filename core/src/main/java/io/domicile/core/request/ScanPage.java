@@ -83,7 +83,8 @@ final class ScanPage {
             return expiredKeys.size() < RecordExpirer.MAX_BATCH_SIZE;
         }
         remainingCount--;
-        // Values count even when they are left out, because reading them occupies the shard. The client joins such pages.
+        // Values count even when they are left out, because reading them occupies the shard. The client joins such
+        // pages.
         byteCount += record.getKey().getLength() + record.getValue().getLength();
         if (keysOnly) {
             record.getValue().clear();

@@ -31,9 +31,11 @@ class RollingUpgradeIT {
     void upgradesAndRollsBackWithoutFailedRequest() throws Exception {
         CLUSTER.setCommandLine(CommandResult::runInProcess);
         String ukFile = NewJurisdictionIT.writeTopologyFile(directory, "uk").toString();
-        previous.runCommand("local", "add-backup", "eu", "--dir=" + CLUSTER.getDirectory()).requireSuccess();
+        previous.runCommand("local", "add-backup", "eu", "--dir=" + CLUSTER.getDirectory())
+                .requireSuccess();
         JsonNode agentStatus = CLUSTER.readStatus().at("/backups/0");
-        ProcessHandle agent = ProcessHandle.of(agentStatus.required("pid").asLong()).orElseThrow();
+        ProcessHandle agent =
+                ProcessHandle.of(agentStatus.required("pid").asLong()).orElseThrow();
         try (DepositLoad _ = new DepositLoad(CLUSTER, "load-")) {
             upgradeRegions(1);
             assertLevels("1", "0", "0");
@@ -69,7 +71,9 @@ class RollingUpgradeIT {
             assertThat(status.required("finalized").asBoolean()).isTrue();
             assertThat(status.findValuesAsText("active_level")).hasSize(10).containsOnly("1");
             ClusterExtension.waitUntil("the exit of the agent of the previous level", () -> !agent.isAlive());
-            assertThat(Path.of(agentStatus.required("directory").asText(), "output.log")).content().contains("requires feature level 1");
+            assertThat(Path.of(agentStatus.required("directory").asText(), "output.log"))
+                    .content()
+                    .contains("requires feature level 1");
             CLUSTER.runCommand("node", "check-restart", "eu-1-0", "--wait").requireSuccess();
             assertThat(previous.runCommand("local", "restart", "eu-1", "--dir=" + CLUSTER.getDirectory())
                             .stderr())
