@@ -170,3 +170,11 @@ Each appeared once on a branch, and a rebase changed the seed's schedule before 
 | 193 | `LIVENESS`: the feed of `eu` lacked a customer's last state. | Not diagnosed. |
 | 1087 | A backup had a resident without records at a published restore point. | `e27f63e0` fixes the cause that the code suggests. |
 | 164 | A page of the feed looped without end. | `ac08adfe` ends the loop. It has no regression test. |
+
+## The 30-minute run with `--membership`
+
+Seed 1051766554, commit `e1fe4c8d`. The first run **failed.** It shared its ten cores with builds and simulator runs, at a load average near 100: starts took 45 s, and
+steps of 1 ms of CPU time took 100 to 380 ms. From 330 s on no group kept a leader, which gave 221 liveness violations. The harness needs about eight cores of its own.
+
+The search for one customer's linearization also ran out of its budget, since no final scan had ruled out that customer's unknown writes. An order exists at the call
+where it stopped: of the unknown writes before it, one payment of 112 and one put took effect. That order is model-derived, and does not cover the last 50 calls.

@@ -49,3 +49,11 @@ Whether 400,000 operations/s pass with 198 clients was not measured.
 |---|---|
 | Holding a write's response for the next frame | It saves a fifth of the response frames, and adds to the write tail, which fails first. |
 | Decrypting without `SslHandler` | By the profile it saves 2.5% of a loop, and it must repeat the handling of alerts and key updates. |
+
+## The rules as built
+
+A client I/O thread with 32 or more calls outstanding sends its batches 250 µs apart. With fewer, it sends each at once.
+A shard that is at least half busy, and receives more than 10,000 client frames per second, asks its clients for a **frame interval**
+of 0.5 to 2 ms. A connection with an unanswered request then sends its next frame after that interval, or when 16 calls wait.
+Calls from the I/O thread itself go out at the end of its current cycle. A request is encoded once, on the caller's thread, and
+results are decoded in place. An I/O thread reuses its finished calls. While a lost leader is being replaced, one call per group looks for the next one, and the others wait.

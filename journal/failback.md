@@ -122,3 +122,30 @@ and all three seeds pass on that commit with this change. Production settings ne
 
 The HTTP gateway's client retried until its deadline. It now asks the shard whether a peer is healthy. With both peers paused,
 requests in progress ended after 0.55 to 0.70 s, and later ones got 503 in 25 ms, including the TLS handshake.
+
+## The rules as built
+
+A shard whose unsaved changes have made it refuse writes for 2 s in total hands its groups over, if both other voters are healthy and
+have stayed below two checkpoint sizes for 30 s. Under general overload they have not. It takes its groups back 10 s after its own
+unsaved changes have fallen below that size.
+
+The survivor with the newer logs, usually the nearer one, wins the elections. It hands half of those groups to the other survivor if its
+thread was 40% busy before the takeover, or is later 60% busy and more than the other's. In the first case it does so before it serves them.
+
+A client sends the requests that waited for the takeover oldest first, across all groups. While its reads queue at a node for 15 ms or more,
+it sends them at most twice as fast as they started, so an old request that needs another attempt does not wait behind all others.
+
+A leader hands over to the home replica once that has been reachable for 1 s, and has caught up and applied all three logs of the
+partition. A new process also waits for the following, by the leaders' load:
+
+| Requests/s per shard | The shard takes its groups |
+|---|---|
+| Below 500 | At once, when all its partitions have caught up |
+| From 500 | One at a time over about 7 s, when all its partitions have caught up |
+| From 5,000 | One every 2 s, after its [warm-up](../docs/architecture.md#the-loop-the-heap-and-the-warm-up) and while its compilers are nearly idle |
+
+From 5,000 requests/s, the first group's reads show which keys are used. The shard [caches](../docs/storage.md#record-cache) those for all its region's
+customers, until the cache is three quarters full, and each further group waits up to 5 s for that.
+
+The shard pauses, for up to 60 s in total, while its thread is busy for 70% of the time and more than the leader's. If its 10 ms ticks
+still come 10 ms late 1.5 s after a step, it hands groups back.

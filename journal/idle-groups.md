@@ -79,3 +79,19 @@ run with 64.
 At this rate no partition is idle, so suspension cannot help. The loss is in writes and cycles. The probable bound, which no profile has
 confirmed, is that appends, acknowledgements and commits are batched per group: with ten times as many groups, nearly every entry pays
 for its own. The takeover also runs ten times as many elections. Appends and votes that span groups would address both.
+
+## The rules as built
+
+| Wakes | Event |
+|---|---|
+| Nothing | A read under the lease |
+| One partition | A proposal, a Raft message, a changed claim or answer, a wait for a heartbeat round, a merge |
+| All | A change of a peer's session, reachability or health; heartbeats or replies that stop for 200 ms; a new map, recovery plan or attestation |
+
+Nothing is suspended while the shard is unhealthy or postpones the return of its groups.
+
+Every 50 ms the shard checks that one suspended partition is still idle. If it is not, the shard wakes it, logs an error and counts
+`wakeups_missed`. New periodic work must wake its partition, and add its condition to `IdleDetector.isIdle`.
+
+Two costs remain for each idle partition: its row in the node's report to the catalog, once a second, and its groups' hard states and
+bases in each mark of a checkpoint.

@@ -144,7 +144,7 @@ These are from 0.3.0 and earlier releases.
 
 | Cost | `bank`, 300,000/s | `bank-steady`, 500,000/s | Target |
 |---|---|---|---|
-| Server CPU time per operation, with [spinning](architecture.md) | 40 µs | 26 µs | 10 µs |
+| Server CPU time per operation, with [spinning](../docs/architecture.md) | 40 µs | 26 µs | 10 µs |
 | Shard time per read | 4.4 µs | 3.9 µs | 2.5 µs |
 | Shard time per write, on three replicas | 29 µs | 22 µs | 20 µs |
 | Shard time per cycle, without spinning | 51 µs | 57 µs | 60 µs |

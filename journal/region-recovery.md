@@ -105,3 +105,34 @@ some jurisdiction still has a location for it. Otherwise each recovery would cre
 After a restart, a replica's commit index is that of its last checkpoint, which can lie inside a finished reconciliation. We first
 excused such a replica only if a leader had finished, which left out the time before the election. Now only a leader whose log
 lacks the finishing entry makes a run necessary. Two trusted regions always elect one.
+
+## Special cases of the protocol
+
+The [manual](../docs/architecture.md#empty-old-and-damaged-disks) states the invariants. These are the cases that keep them.
+
+### Witnesses and founding
+
+A peer stores a shard's durable position within 100 ms, with the disks that the node used before. A disk that
+recovers after its return learns which history it has ended, for the peers that missed this. Each shard also reports its position to
+two **witnesses** abroad. A start waits for every peer, and unless all of them are trusted, for every present and former witness.
+It waits at most 2.5 s. A witness also refuses the `--bootstrap` of a node whose earlier disk had data, so a node creates a
+partition only after the witnesses of all three nodes have answered. Another node of each of its partitions stores that answer first,
+so the jurisdiction still forms if one disk is lost meanwhile. The operator must confirm the bootstrap if all witnesses in one jurisdiction answer
+from replaced disks, or if a record from 0.2.0 or earlier names another disk of any of the three nodes, since it does not say whether that disk had data.
+Each node stores the latter answer, in case the witness loses its disk.
+
+Files of release 0.1.0 whose metadata a tool has changed look like a restore over the same files. Their replica is **unverified** at the upgrade:
+until it has a leader's log, its vote counts only if all voters agree, and none is distrusted.
+
+### Steps 3 to 5 of a recovery
+
+3. Each affected group elects the participant with the newest log, by the votes of all. Its first entry installs the plan's voters
+   and marks the group as reconciling, in which state it serves nothing. That entry replaces an uncommitted erasure or departure
+   if another log has a later change of the customer's records. A cutover that no second voter has logged, and that no later entry
+   confirms, removes no records: step 5 decides that move by what its destination has. If a learner asks for votes, only a later entry counts.
+4. The leader merges the other participants' stores and closes the gaps of lost entries. A replica keeps its intact copy of a customer if
+   every newer one is damaged. Both mark the header with the last intact sequence number. A surviving write on top of that mark quarantines
+   the customer; otherwise the leader removes the mark by a change before it serves the customer.
+5. It pages through the other jurisdictions' records of moved and erased customers, and logs one change per customer. That change raises
+   the version, epoch and attempt to 10^13, 10^9 and 10^6 times the incarnation, each with an offset from the wall clock. It also reconstructs
+   the unfinished moves from here, and stores the digests of erasures abroad again.
