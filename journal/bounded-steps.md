@@ -69,7 +69,7 @@ With 4 M customers and the new index, but only the timer of these changes, `scal
 The test counts elements, not time. These steps are limited by a size that is too large for that:
 
 - A page of `region recover` has 4,096 customers, on both sides. Smaller pages would multiply its round trips abroad.
-- A frame of a backlog has 512 KiB of entries, and a slice of requests runs for 2 to 4 ms.
+- A slice of requests runs for 2 to 4 ms.
 - The table of `Eraser` rehashes up to 20,000 entries.
 - `DetachedChanges` visits all held changes, of up to 64 MiB, and a mark copies all unapplied entries.
 - The log's `OwnerIndex` takes 8 bytes of heap per entry on disk. Only the maintenance thread scans it.

@@ -72,7 +72,17 @@ On an idle machine, `b67671ed`, which has all of these changes, **failed again**
 The warm-up delays the start of a node with an empty or distrusted disk by about 4 s. **The cause of the single imports of 40 to 50 ms is unknown,** so one pass does not show that
 they are gone. We suspect the first touch of a huge page of the index. No run had an election, except the profiled one: a node died 2 s after the profiler was attached, without a message.
 
-A spinning loop without events counts its spin as a step `sockets` of 10 ms. That appeared only outside the measured time.
+The timer counted all CPU time between two events as one step `sockets`. A spinning loop polls without a pause while few sockets are ready, so it showed a step of 10 ms from tick to tick, although
+it would have served any socket at once. That step now ends at each poll.
+
+One more run logged every step above 3 ms beside a profiler, at a load average of 200. Its longest step took 8.6 ms, and it had no long import. The changes have no measured gain of their own.
+
+| Step | CPU time, ms | Cause, from its samples | Change |
+|---|---|---|---|
+| `peer frame`, many times | 5 to 8 | An append of a backlog had 512 KiB, or about 3,000 entries. | At most 512 entries per append |
+| `flush`, `node event` | 8.6; 5.3 | The first removal of a replica loaded classes and linked lambdas. | The warm-up moves a replica. |
+| `peer frame` | 4.5 to 6 | The interpreter parsed a listing or a request for 8,192 copies. | None |
+| An import, in earlier runs | 40 to 50 | By reading: if the thread that populates the index was late, the loop populated a huge page itself. | The loop then takes ordinary pages, and that thread starts earlier. |
 
 ### A long outage
 

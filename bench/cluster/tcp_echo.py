@@ -35,11 +35,11 @@ def print_round_trips(addresses: list[tuple[str, int]]) -> None:
     connections = [socket.create_connection(address) for address in addresses]
     for connection in connections:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    for connection in itertools.cycle(connections):
+    for address, connection in itertools.cycle(zip(addresses, connections)):
         start_seconds = time.perf_counter()
         connection.sendall(MESSAGE)
         if connection.recv(len(MESSAGE), socket.MSG_WAITALL) != MESSAGE:
-            raise ConnectionError(f"the echo server {connection.getpeername()} closed the connection")
+            raise ConnectionError(f"the echo server {address} closed the connection")
         print(f"{time.time():.1f} {(time.perf_counter() - start_seconds) * 1e3:.2f}", flush=True)
         time.sleep(INTERVAL_SECONDS)
 

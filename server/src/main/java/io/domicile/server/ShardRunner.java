@@ -181,6 +181,8 @@ final class ShardRunner implements ShardInput {
         postEvent(() -> {
             TimeSlices.requestTimeSlice(TIME_SLICE);
             cpuPinner.pinShardThread(shardIndex);
+            // Otherwise the empty polls of a spinning loop would add up to one step.
+            EventLoops.setPollListener(stepTimer::beginStep);
             shard.setStartupMillis(uptimeMillis);
             shard.start(listener);
             hasTrustedReplica = shard.hasTrustedReplica();

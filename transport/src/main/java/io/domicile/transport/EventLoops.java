@@ -52,6 +52,11 @@ public final class EventLoops {
         PacedIoHandler.setSpinning(spinning);
     }
 
+    /** Makes the calling paced loop run {@code listener} before each poll of its sockets. */
+    public static void setPollListener(Runnable listener) {
+        PacedIoHandler.setPollListener(listener);
+    }
+
     /** Returns the total time for which the calling paced loop has spun. */
     public static long getSpinNanos() {
         return PacedIoHandler.getSpinNanos();

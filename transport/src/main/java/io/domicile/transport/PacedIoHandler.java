@@ -14,6 +14,7 @@ final class PacedIoHandler extends ForwardingIoHandler {
 
     private final PollPacer pacer;
     private long spinNanos;
+    private Runnable pollListener = () -> {};
 
     PacedIoHandler(IoHandler delegate, PollPacer pacer) {
         super(delegate);
@@ -44,6 +45,10 @@ final class PacedIoHandler extends ForwardingIoHandler {
         HANDLER_OF_THREAD.get().pacer.setSpinning(spinning);
     }
 
+    static void setPollListener(Runnable listener) {
+        HANDLER_OF_THREAD.get().pollListener = listener;
+    }
+
     static long getSpinNanos() {
         return HANDLER_OF_THREAD.get().spinNanos;
     }
@@ -60,6 +65,7 @@ final class PacedIoHandler extends ForwardingIoHandler {
             LockSupport.parkNanos(delayNanos);
             DelayHandler.releaseDueFramesOfThread();
         }
+        pollListener.run();
         long startNanos = System.nanoTime();
         int readyCount = super.run(pacer.isSpinning() ? NonBlockingContext.INSTANCE : context);
         pacer.recordPoll(startNanos, readyCount);

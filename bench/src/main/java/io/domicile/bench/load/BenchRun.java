@@ -194,6 +194,7 @@ public final class BenchRun implements AutoCloseable {
         }
 
         List<String> notes = new ArrayList<>(initialNotes);
+        measurement.describeLongestStep().ifPresent(notes::add);
         if (feeds != null) {
             feeds.finishReading(scaleFigures, notes);
         }

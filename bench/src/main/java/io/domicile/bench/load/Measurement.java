@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -102,6 +103,11 @@ final class Measurement {
         ShardInterval.recordFigures(
                 costSamples.getFirst().join(), costSamples.getLast().join(), figures);
         return figures;
+    }
+
+    Optional<String> describeLongestStep() {
+        return ShardInterval.describeLongestStep(
+                costSamples.getFirst().join(), costSamples.getLast().join());
     }
 
     double getServerCpuSeconds() {

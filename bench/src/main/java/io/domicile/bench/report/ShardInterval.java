@@ -3,12 +3,14 @@ package io.domicile.bench.report;
 import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.wire.ShardStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The statuses of a shard around the measured time. {@code start} is empty if its process is newer. */
-public record ShardInterval(ShardStatus start, ShardStatus end) {
+public record ShardInterval(String name, ShardStatus start, ShardStatus end) {
     /** Adds the figures that follow from the counters of the shards that answered at {@code end}. */
     public static void recordFigures(
             ServerCosts.Snapshot start, ServerCosts.Snapshot end, Map<ScaleFigure, Double> figures) {
@@ -19,21 +21,45 @@ public record ShardInterval(ShardStatus start, ShardStatus end) {
                 figures, sumIncreases(shards, "requests") / servedCount - 1);
     }
 
+    /** Returns a note that names the step of {@link ScaleFigure#LOOP_STEP_MILLIS}, if its node reports names. */
+    public static Optional<String> describeLongestStep(ServerCosts.Snapshot start, ServerCosts.Snapshot end) {
+        return listIntervals(start, end).stream()
+                .max(Comparator.comparingDouble(ShardInterval::findLongestStepMillis))
+                .flatMap(ShardInterval::describeLongestStep);
+    }
+
     static List<ShardInterval> listIntervals(ServerCosts.Snapshot start, ServerCosts.Snapshot end) {
         return streamReports(end)
                 .map(report -> new ShardInterval(
-                        findStatusOfSameProcess(start, report), report.status().orElseThrow()))
+                        "shard " + report.shardIndex() + " of " + report.nodeName(),
+                        findStatusOfSameProcess(start, report),
+                        report.status().orElseThrow()))
                 .toList();
     }
 
+    private Optional<String> describeLongestStep() {
+        int bucket = findLongestStepBucket();
+        return bucket < 0 || bucket >= end.getCosts().getLastStepNamesCount()
+                ? Optional.empty()
+                : Optional.of(
+                        "The longest step of a loop was '" + end.getCosts().getLastStepNames(bucket) + "' on " + name
+                                + ", with at most " + findLongestStepMillis() + " ms of CPU time.");
+    }
+
     private double findLongestStepMillis() {
+        int bucket = findLongestStepBucket();
+        return bucket < 0 ? 0 : end.getCosts().getStepBoundsMicros(bucket) / 1e3;
+    }
+
+    /** Returns -1 if no step has ended in the interval. */
+    private int findLongestStepBucket() {
         List<Long> startCounts = start.getCosts().getStepCpuCountsList();
         for (int index = end.getCosts().getStepCpuCountsCount() - 1; index >= 0; index--) {
             if (end.getCosts().getStepCpuCounts(index) > (startCounts.isEmpty() ? 0 : startCounts.get(index))) {
-                return end.getCosts().getStepBoundsMicros(index) / 1e3;
+                return index;
             }
         }
-        return 0;
+        return -1;
     }
 
     private static double sumIncreases(List<ShardInterval> shards, String counter) {

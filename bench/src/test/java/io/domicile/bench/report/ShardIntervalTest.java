@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,15 @@ class ShardIntervalTest {
                 .containsEntry(ScaleFigure.EXTRA_REQUESTS_PER_OPERATION, expectedExtraRequests);
     }
 
+    @Test
+    void namesLongestStepSinceStart() {
+        assertThat(ShardInterval.describeLongestStep(
+                        createSnapshot(1, 100, 100, List.of(5L, 1L, 1L)),
+                        createSnapshot(1, 250, 200, List.of(9L, 2L, 1L))))
+                .contains(
+                        "The longest step of a loop was 'flush' on shard 0 of node, with at most 10.0 ms of CPU time.");
+    }
+
     private static ServerCosts.Snapshot createSnapshot(
             long startedAtMillis, long requestCount, long servedCount, List<Long> stepCounts) {
         ShardStatus status = ShardStatus.newBuilder()
@@ -36,7 +46,8 @@ class ShardIntervalTest {
                 .putCounters("operations_served", servedCount)
                 .setCosts(ShardCosts.newBuilder()
                         .addAllStepBoundsMicros(List.of(2_000L, 10_000L, 1_000_000L))
-                        .addAllStepCpuCounts(stepCounts))
+                        .addAllStepCpuCounts(stepCounts)
+                        .addAllLastStepNames(List.of("tick", "flush", "Merge")))
                 .setNodeCosts(NodeCosts.newBuilder().setStartedAtMillis(startedAtMillis))
                 .build();
         return new ServerCosts.Snapshot(

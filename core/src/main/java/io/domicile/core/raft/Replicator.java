@@ -26,6 +26,9 @@ final class Replicator {
     /** A larger entry is sent as bulk traffic, so that the appends of other groups do not wait behind it. */
     private static final int LARGE_ENTRY_CHUNKS = 2;
 
+    /** A follower handles an append in one step of its loop, and takes about 2 microseconds for each small entry. */
+    private static final int MAX_APPEND_ENTRY_COUNT = 512;
+
     private static final long NOT_READY = Long.MAX_VALUE;
 
     /** A follower that has acknowledged what the leader held this long ago counts as caught up. */
@@ -509,6 +512,7 @@ final class Replicator {
             do {
                 nextIndex++;
             } while (nextIndex <= entries.getLastIndex()
+                    && nextIndex - append.getPreviousIndex() <= MAX_APPEND_ENTRY_COUNT
                     && entries.countBytes(append.getPreviousIndex(), nextIndex) <= chunkBytes);
             if (isLarge) {
                 largeEntryIndex = nextIndex - 1;

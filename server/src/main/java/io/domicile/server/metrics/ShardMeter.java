@@ -2,7 +2,6 @@ package io.domicile.server.metrics;
 
 import io.domicile.protocol.wire.ShardCosts;
 import io.domicile.protocol.wire.ShardStatusOrBuilder;
-import io.domicile.transport.EventLoops;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -63,7 +62,7 @@ public final class ShardMeter {
 
     ShardMeter(LongSupplier cpuClock) {
         this.cpuClock = cpuClock;
-        stepTimer = new StepTimer(() -> cpuClock.getAsLong() - EventLoops.getSpinNanos());
+        stepTimer = new StepTimer(cpuClock);
     }
 
     public StepTimer getStepTimer() {

@@ -1,6 +1,7 @@
 package io.domicile.server.metrics;
 
 import io.domicile.protocol.wire.ShardCosts;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -34,6 +35,7 @@ public final class StepTimer {
     private final Consumer<String> logger;
     private final long[] wallCounts = new long[ShardMeter.BUCKET_BOUNDS_MICROS.length];
     private final long[] cpuCounts = new long[ShardMeter.BUCKET_BOUNDS_MICROS.length];
+    private final String[] lastNamesByCpuBucket = new String[ShardMeter.BUCKET_BOUNDS_MICROS.length];
     private long startNanos;
     private long sampleWallNanos;
     private long sampleCpuNanos = Long.MAX_VALUE;
@@ -52,12 +54,13 @@ public final class StepTimer {
         this.wallClock = wallClock;
         this.cpuClock = cpuClock;
         this.logger = logger;
+        Arrays.fill(lastNamesByCpuBucket, "");
         startNanos = wallClock.getAsLong();
         sampleWallNanos = startNanos - CPU_SAMPLE_INTERVAL_NANOS;
         nextLogNanos = startNanos;
     }
 
-    /** Begins a step after the loop has waited or served its sockets. Only much CPU time makes a step of that. */
+    /** Begins a step or a poll after the loop has waited or served its sockets. Only much CPU time makes a step of that. */
     public void beginStep() {
         long cpuNanos = measureCpuNanos(wallClock.getAsLong());
         if (cpuNanos > 2 * CPU_SAMPLE_INTERVAL_NANOS) {
@@ -77,7 +80,8 @@ public final class StepTimer {
         for (int index = 0; index < wallCounts.length; index++) {
             costs.addStepBoundsMicros(ShardMeter.BUCKET_BOUNDS_MICROS[index])
                     .addStepCounts(wallCounts[index])
-                    .addStepCpuCounts(cpuCounts[index]);
+                    .addStepCpuCounts(cpuCounts[index])
+                    .addLastStepNames(lastNamesByCpuBucket[index]);
         }
     }
 
@@ -96,7 +100,9 @@ public final class StepTimer {
 
     private void recordStep(String name, long wallNanos, long cpuNanos) {
         wallCounts[ShardMeter.findBucket(wallNanos)]++;
-        cpuCounts[ShardMeter.findBucket(cpuNanos)]++;
+        int cpuBucket = ShardMeter.findBucket(cpuNanos);
+        cpuCounts[cpuBucket]++;
+        lastNamesByCpuBucket[cpuBucket] = name;
         if (cpuNanos >= SLOW_CPU_NANOS || wallNanos >= SLOW_WALL_NANOS) {
             Step step = new Step(name, wallNanos, cpuNanos);
             slowCount++;

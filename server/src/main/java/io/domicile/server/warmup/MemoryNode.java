@@ -103,6 +103,13 @@ final class MemoryNode implements Network, AutoCloseable {
         }
     }
 
+    void updateTopology(Topology topology) {
+        events.add(() -> {
+            shard.updateTopology(topology);
+            shard.confirmMap();
+        });
+    }
+
     ShardStatus getStatus() {
         return shard.getStatus();
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Serves synthetic requests on three shards in memory, through takeovers, failbacks and a rebuild. A follower never runs the request
+ * Serves synthetic requests on three shards in memory, through takeovers, failbacks, a rebuild and the move of a replica. A follower never runs the request
  * path, so the first real requests of a restarted node would otherwise run in the interpreter.
  */
 public final class WarmUp implements AutoCloseable {
@@ -22,6 +22,9 @@ public final class WarmUp implements AutoCloseable {
     private static final int DISK_LOSS_CYCLE = 700;
 
     private static final int REBUILD_END_CYCLE = 950;
+
+    /** For each of the two changes of the map in the move of a replica. */
+    private static final int TICKS_PER_MAP_CHANGE = 300;
 
     private static final int STORE_FILL_CYCLE = 420;
     private static final int OUTAGE_START_CYCLE = 550;
@@ -50,8 +53,7 @@ public final class WarmUp implements AutoCloseable {
 
     WarmUp() {
         List<Topology.Region> regions = IntStream.range(0, Topology.REGION_COUNT)
-                .mapToObj(id -> new Topology.Region(
-                        NAME + "-" + id, List.of(new Topology.Node(id, NAME + "-node-" + id, "", 0, 0, 0))))
+                .mapToObj(id -> new Topology.Region(NAME + "-" + id, List.of(createNode(id))))
                 .toList();
         topology = new Topology(NAME, PARTITION_COUNT, 1, List.of(new Topology.Jurisdiction(NAME, regions)), List.of());
         for (int id = 0; id < Topology.REGION_COUNT; id++) {
@@ -86,6 +88,42 @@ public final class WarmUp implements AutoCloseable {
         }
         // A shard's first tick builds its status.
         nodes.forEach(MemoryNode::getStatus);
+    }
+
+    /** Follows {@link #runRebuild}. It adds a node to the first region, and moves a replica there as the balancer does. */
+    void runReplicaMove() {
+        int nodeId = nodes.size();
+        Topology.Replica target = new Topology.Replica(Topology.REGION_COUNT + 1, nodeId, 0);
+        List<Topology.Replica> replicas =
+                new ArrayList<>(topology.listReplicas(topology.jurisdictions().getFirst(), 0));
+        replicas.add(target);
+        Topology movingTopology = createGrownTopology(1, replicas);
+        nodes.add(new MemoryNode(movingTopology, nodeId, nodes, clock, /* replacesDisk= */ false));
+        changeMap(movingTopology);
+        changeMap(createGrownTopology(2, replicas.subList(1, replicas.size())));
+    }
+
+    private Topology createGrownTopology(long versionIncrease, List<Topology.Replica> firstPartitionReplicas) {
+        Topology.Jurisdiction map = topology.jurisdictions().getFirst();
+        List<Topology.Region> regions = new ArrayList<>(map.regions());
+        regions.set(0, regions.getFirst().withNodes(List.of(createNode(0), createNode(Topology.REGION_COUNT))));
+        List<List<Topology.Replica>> replicas = IntStream.rangeClosed(0, topology.getCatalogPartition())
+                .mapToObj(index -> index == 0 ? List.copyOf(firstPartitionReplicas) : topology.listReplicas(map, index))
+                .toList();
+        return topology.withJurisdiction(
+                new Topology.Jurisdiction(NAME, regions, map.version() + versionIncrease, replicas));
+    }
+
+    private static Topology.Node createNode(int id) {
+        return new Topology.Node(id, NAME + "-node-" + id, "", 0, 0, 0);
+    }
+
+    private void changeMap(Topology newTopology) {
+        nodes.forEach(node -> node.updateTopology(newTopology));
+        for (int count = 0; count < TICKS_PER_MAP_CHANGE; count++) {
+            cycleCount += Shard.TICK_MILLIS / CYCLE_MILLIS;
+            nodes.forEach(node -> node.runCycle(/* isTickDue= */ true, List.of(), traffic));
+        }
     }
 
     private void serveRequests(long tickOffsetCycles) {

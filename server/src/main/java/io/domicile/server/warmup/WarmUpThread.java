@@ -67,7 +67,7 @@ public final class WarmUpThread {
     }
 
     /**
-     * Runs a rebuild in memory, and waits for it. The first steps of a real one would otherwise link and interpret their
+     * Runs a rebuild and the move of a replica in memory, and waits for them. The first steps of a real one would otherwise link and interpret their
      * code, and stop a shard's loop for tens of milliseconds each.
      */
     public static void prepareRebuild() {
@@ -82,6 +82,7 @@ public final class WarmUpThread {
     private static void runRebuild() {
         try (WarmUp warmUp = new WarmUp()) {
             warmUp.runRebuild();
+            warmUp.runReplicaMove();
         } catch (RuntimeException e) {
             LOG.warn("The warm-up failed, so the first steps of the rebuild may be slow", e);
         }

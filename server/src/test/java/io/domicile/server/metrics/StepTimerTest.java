@@ -67,6 +67,29 @@ class StepTimerTest {
         assertThat(logLines).singleElement().asString().contains("longest: sockets (20 ms, CPU 20 ms)");
     }
 
+    @Test
+    void countsEachPollBetweenStepsSeparately() {
+        runStep("tick", 1_000, 1_000);
+        for (int index = 0; index < 200; index++) {
+            wallNanos += 100_000;
+            cpuNanos += 100_000;
+            timer.beginStep();
+        }
+        runStep("tick", 1_000, 1_000);
+        assertThat(renderMetrics()).contains("domicile_shard_step_cpu_seconds_bucket{shard=\"0\",le=\"+Inf\"} 2");
+    }
+
+    @Test
+    void exportsNameOfLatestStepInEachCpuBucket() {
+        runStep("tick", 1_000, 1_000);
+        runStep("Merge", 12 * NANOS_PER_MILLI, 12 * NANOS_PER_MILLI);
+        runStep("flush", 40 * NANOS_PER_MILLI, 15 * NANOS_PER_MILLI);
+        ShardCosts.Builder costs = ShardCosts.newBuilder();
+        timer.addHistograms(costs);
+        assertThat(costs.getLastStepNames(costs.getStepBoundsMicrosList().indexOf(20_000L)))
+                .isEqualTo("flush");
+    }
+
     private long readCpuClock() {
         cpuReadingCount++;
         return cpuNanos;

@@ -63,12 +63,18 @@ class WarmUpTest {
 
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void rebuildsANodeThatHasLostItsDisk() {
+    void rebuildsANodeThatHasLostItsDiskAndMovesAReplica() {
         try (WarmUp warmUp = new WarmUp()) {
             warmUp.runRebuild();
 
             assertThat(warmUp.sumCounter("merges_finished")).isPositive();
             assertThat(warmUp.sumCounter("extent_copies_received")).isGreaterThan(200);
+
+            long checkpointCount = warmUp.sumCounter("checkpoints");
+            warmUp.runReplicaMove();
+
+            assertThat(warmUp.sumCounter("replicas_dropped")).isOne();
+            assertThat(warmUp.sumCounter("checkpoints")).isGreaterThan(checkpointCount);
         }
     }
 

@@ -43,6 +43,7 @@ public final class NativeMemory {
 
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final long MAP_FAILED = -1;
@@ -78,18 +79,35 @@ public final class NativeMemory {
     }
 
     /** Returns populated zeros that are aligned to their size, a power of two. A huge page needs that alignment. */
-    @SuppressWarnings("restricted") // The size is that of the allocation.
     public static Allocation allocateAligned(long sizeBytes) {
-        MemorySegment address = (MemorySegment) callFunction(ALIGNED_ALLOC, sizeBytes, sizeBytes);
-        if (address.address() == 0) {
-            throw new IllegalStateException("aligned_alloc cannot allocate " + sizeBytes + " bytes of memory");
-        }
-        MemorySegment memory = address.reinterpret(sizeBytes);
+        MemorySegment memory = reserveAligned(sizeBytes);
         if (sizeBytes >= HUGE_PAGE_BYTES) {
             adviseKernel(memory, MADV_HUGEPAGE);
         }
         populatePages(memory);
         return new Allocation(memory);
+    }
+
+    /**
+     * Returns one huge page of undefined bytes, without the stall of its first access. It is populated in ordinary pages as it is
+     * written, and the kernel's {@code khugepaged} joins those later.
+     */
+    public static Allocation allocateHugePageLazily() {
+        MemorySegment memory = reserveAligned(HUGE_PAGE_BYTES);
+        adviseKernel(memory, MADV_NOHUGEPAGE);
+        // A fault takes a huge page only where no ordinary page is mapped.
+        populatePages(memory.asSlice(0, 1));
+        adviseKernel(memory, MADV_HUGEPAGE);
+        return new Allocation(memory);
+    }
+
+    @SuppressWarnings("restricted") // The size is that of the allocation.
+    private static MemorySegment reserveAligned(long sizeBytes) {
+        MemorySegment address = (MemorySegment) callFunction(ALIGNED_ALLOC, sizeBytes, sizeBytes);
+        if (address.address() == 0) {
+            throw new IllegalStateException("aligned_alloc cannot allocate " + sizeBytes + " bytes of memory");
+        }
+        return address.reinterpret(sizeBytes);
     }
 
     private static void freeMemory(MemorySegment memory) {

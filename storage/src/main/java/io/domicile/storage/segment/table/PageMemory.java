@@ -54,7 +54,7 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
 
     /** The first access to a huge page can stall for milliseconds. From now on, the thread of {@code queue} makes it in advance. */
     public void setPopulationQueue(WorkQueue queue) {
-        populationQueue = pageBytes * FRAMES_PER_SLAB >= NativeMemory.HUGE_PAGE_BYTES ? queue : null;
+        populationQueue = pageBytes * FRAMES_PER_SLAB == NativeMemory.HUGE_PAGE_BYTES ? queue : null;
     }
 
     /** Like {@link #setPopulationQueue}, for a thread that runs no completions. It waits for {@code executor} instead. */
@@ -112,13 +112,14 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
             throw new IllegalStateException("The customer index exceeds " + getAllocatedBytes() + " bytes");
         }
         if (countFreeFrames() == 0) {
-            slabs.add(takeNextSlab());
+            // With a queue, its thread is late, and this one must not stall in its place.
+            slabs.add(populationQueue != null ? NativeMemory.allocateHugePageLazily() : takeNextSlab());
         }
         addressesByPage = LongArrays.grow(addressesByPage, page + 1);
         addressesByPage[page] =
                 slabs.get(frame / FRAMES_PER_SLAB).getAddress() + (long) (frame % FRAMES_PER_SLAB) * pageBytes;
         pagesByFrame.add(page);
-        if (populationQueue != null && !isPopulating && countFreeFrames() < FRAMES_PER_SLAB / 2) {
+        if (populationQueue != null && !isPopulating && countFreeFrames() < FRAMES_PER_SLAB * 3 / 4) {
             isPopulating = true;
             populationQueue.submit(this::allocateSlab, slab -> {
                 isPopulating = false;
