@@ -14,7 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Checks that commit times increase within each group's log, and that none is ahead of the wall clocks of two regions.
@@ -37,7 +37,7 @@ final class CommitTimeChecker {
     private final long[] highestTimesByJurisdiction = new long[Scenario.JURISDICTIONS.size()];
 
     /** Returns the observer of the records that one process of a shard replays and appends. */
-    Consumer<LogRecord> createLogObserver(Machine machine) {
+    BiConsumer<LogRecord, Entry> createLogObserver(Machine machine) {
         machines.add(machine);
         return new ShardLog(machine)::observeRecord;
     }
@@ -51,7 +51,7 @@ final class CommitTimeChecker {
             this.machine = machine;
         }
 
-        void observeRecord(LogRecord record) {
+        void observeRecord(LogRecord record, Entry entry) {
             loggedTime = Math.max(loggedTime, record.getHybridTime());
             if (record.hasBase()) {
                 checkBase(
@@ -66,7 +66,7 @@ final class CommitTimeChecker {
                                 record.getPartition(),
                                 record.getHome(),
                                 record.getEntry().getIndex()),
-                        EntryRecordView.copyEntry(record).parseMessage(Entry.parser()));
+                        entry);
             }
         }
 

@@ -38,11 +38,9 @@ final class LeaderChecker {
         termsByJurisdiction.keySet().removeIf(key -> key.ownerId() == jurisdiction);
     }
 
-    void observeLogRecord(Machine machine, ByteString encoded) {
-        try {
-            LogRecord record = LogRecord.parseFrom(encoded);
+    void observeLogRecord(Machine machine, LogRecord record, Entry entry) {
             if (record.hasEntry()) {
-                long term = Entry.parseFrom(record.getEntry().getEntry()).getTerm();
+                long term = entry.getTerm();
                 long[] terms = getTerms(termsByJurisdiction, machine.jurisdiction, record.getPartition());
                 if (terms[record.getHome()] > 0 && term > terms[record.getHome()]) {
                     electionListeners.forEach(listener -> listener.accept(machine.jurisdiction));
@@ -50,9 +48,6 @@ final class LeaderChecker {
                 raiseTerm(terms, record, term);
                 raiseTerm(getTerms(termsByMachine, machine.id, record.getPartition()), record, term);
             }
-        } catch (InvalidProtocolBufferException e) {
-            throw new InvariantViolation(Invariant.PROTOCOL, machine + " appends a malformed log record: " + e);
-        }
     }
 
     /** Is called when {@code request} arrives, and returns the check of its response. */

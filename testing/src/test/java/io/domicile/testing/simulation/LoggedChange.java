@@ -20,9 +20,18 @@ record LoggedChange(Digest digest, int home, Change change) {
         }
     }
 
+    /** Returns the default instance for a record without an entry. */
+    static Entry parseEntry(LogRecord record) {
+        return record.hasEntry() ? EntryRecordView.copyEntry(record).parseMessage(Entry.parser()) : Entry.getDefaultInstance();
+    }
+
     /** Returns no change for the catalog, or for a record without one. */
     static Optional<LoggedChange> parseRecord(LogRecord record) {
-        Entry entry = EntryRecordView.copyEntry(record).parseMessage(Entry.parser());
+        return findChange(record, parseEntry(record));
+    }
+
+    /** Like {@link #parseRecord}, for a {@code record} whose {@code entry} is already parsed. */
+    static Optional<LoggedChange> findChange(LogRecord record, Entry entry) {
         Digest digest =
                 new Digest(entry.getChange().getDigestHigh(), entry.getChange().getDigestLow());
         return entry.hasChange() && !digest.isCatalog()

@@ -39,10 +39,7 @@ final class MembershipChecker {
         this.receipts = receipts;
     }
 
-    void checkLogRecord(Machine machine, ByteString encoded) {
-        try {
-            LogRecord record = LogRecord.parseFrom(encoded);
-            Entry entry = Entry.parseFrom(record.getEntry().getEntry());
+    void checkLogRecord(Machine machine, LogRecord record, Entry entry) {
             if (entry.hasMembership()) {
                 checkVoters(machine, entry.getMembership());
             }
@@ -53,9 +50,6 @@ final class MembershipChecker {
                     checkRelease(release);
                 }
             }
-        } catch (InvalidProtocolBufferException e) {
-            throw new InvariantViolation(Invariant.PROTOCOL, machine + " appends a malformed record: " + e);
-        }
     }
 
     /** Notes that a restore may bring back the replicas that have left the device. Only the final checks cover those. */

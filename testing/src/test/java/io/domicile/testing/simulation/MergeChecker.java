@@ -61,7 +61,7 @@ final class MergeChecker {
             this.machine = machine;
         }
 
-        void observeRecord(LogRecord record, boolean isReplayed, RecordStore store) {
+        void observeRecord(LogRecord record, Entry entry, boolean isReplayed, RecordStore store) {
             if (record.hasBase()) {
                 EntryId id = createId(
                         record, record.getBase().getIndex(), record.getBase().getTerm());
@@ -71,7 +71,6 @@ final class MergeChecker {
                     checkBase(id, sequences, store);
                 }
             } else if (record.hasEntry()) {
-                Entry entry = EntryRecordView.copyEntry(record).parseMessage(Entry.parser());
                 EntryId id = createId(record, record.getEntry().getIndex(), entry.getTerm());
                 boolean isNew = !sequencesByEntry.containsKey(id);
                 observeEntry(id, entry);

@@ -50,7 +50,7 @@ class MergeCheckerTest {
         SimulatedNode node = script.getNode(EU, region);
         MergeChecker.ShardLog log = checker.new ShardLog(node.machine);
         RecordStore store = node.findShard(0).store;
-        return record -> log.observeRecord(record, /* isReplayed= */ false, store);
+        return record -> log.observeRecord(record, LoggedChange.parseEntry(record), /* isReplayed= */ false, store);
     }
 
     /** No store has the customer. */

@@ -17,6 +17,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -33,6 +34,7 @@ import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The host of one production shard, from the start of its process to the end. */
@@ -61,7 +63,7 @@ final class SimulatedShard implements Network {
     private final Machine machine;
     private final SplittableRandom random;
     private final SendQueues sendQueues;
-    private final Consumer<LogRecord> commitTimeObserver;
+    private final BiConsumer<LogRecord, Entry> commitTimeObserver;
     private final MergeChecker.ShardLog mergeChecker;
     final Shard shard;
     private final Runnable tickEvent = this::fireTimer;
@@ -90,8 +92,8 @@ final class SimulatedShard implements Network {
         log = new ObservedLog(
                 sharedLog.openStream(index, this::execute, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
-                this::observeAppend,
-                record -> observeLogRecord(record, 0),
+                record -> observeLogRecord(record, /* isReplayed= */ false),
+ record -> observeLogRecord(record, /* isReplayed= */ true),
                 node.hasLegacyLog);
         String shardName = machine + "/" + index;
         store = new ObservedStore(
@@ -331,19 +333,18 @@ final class SimulatedShard implements Network {
         });
     }
 
-    private void observeAppend(ByteString record) {
-        cluster.monitor.leaders.observeLogRecord(machine, record);
-        cluster.membershipChecker.checkLogRecord(machine, record);
-        observeLogRecord(record, log.getLastPosition());
-    }
-
-    private void observeLogRecord(ByteString encoded, long position) {
+    private void observeLogRecord(ByteString encoded, boolean isReplayed) {
         LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
-        commitTimeObserver.accept(record);
-        mergeChecker.observeRecord(record, /* isReplayed= */ position == 0, store);
+        Entry entry = LoggedChange.parseEntry(record);
+        if (!isReplayed) {
+        cluster.monitor.leaders.observeLogRecord(machine, record, entry);
+        cluster.membershipChecker.checkLogRecord(machine, record, entry);
+        }
+        commitTimeObserver.accept(record, entry);
+        mergeChecker.observeRecord(record, entry, isReplayed, store);
         if (record.hasEntry() || record.getBase().getIndex() > 0) {
-            firstEntryPosition = Math.min(firstEntryPosition, position);
-            LoggedChange.parseRecord(record).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
+            firstEntryPosition = Math.min(firstEntryPosition, isReplayed ? 0 : log.getLastPosition());
+            LoggedChange.findChange(record, entry).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
         }
     }
 
