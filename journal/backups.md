@@ -34,7 +34,8 @@ therefore erases arrivals that a recovery has forgotten, and counts as a lost di
 
 Seed 1087 read a resident without records at a published restore point. A time was published once the snapshots that had been read with it were due
 to be complete, but a later window could break such a snapshot. A time is now published only at the end of a window in which every snapshot is complete.
-Otherwise a short window follows at once. The cause was inferred from the code, because a change of the schedule ended the reproduction.
+Otherwise a short window follows at once. A replay at `10b1eb18` confirmed the cause: the restore point at 10.7 s waited for a postponed snapshot of 16.5 s,
+which turned out to be complete only at 24.3 s. `BackupTest.publishesNoRestorePointWhileSnapshotsExpireUnfinished` fails in the same way with the old rule.
 
 Three scripted tests first missed their planted bugs. The next window's departure erased a late page before any checkpoint. An erasure's notice gave
 the destination a header, which a move to a third jurisdiction does not. And a recovery raises the generation above the backup's only after an earlier
@@ -58,6 +59,5 @@ There is one run: 60,000 bank customers in one jurisdiction, one shard, and a pr
 
 ## Open
 
-- Seed 193 once failed the liveness check, because the feed of `eu` lacked a last state. It passed after a rebase, and the cause is unknown.
 - Only 55 seeds with an agent were checked one by one, before the change for purges.
 - A full repository and damaged metadata are tested only in the simulator.

@@ -1,8 +1,10 @@
 package io.domicile.protocol;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The keyed 128-bit digest of a customer id. Digests are ordered as unsigned integers. */
 public record Digest(long high, long low) implements Comparable<Digest> {
@@ -32,6 +34,13 @@ public record Digest(long high, long low) implements Comparable<Digest> {
             digests.add(new Digest(halves.get(index), halves.get(index + 1)));
         }
         return digests;
+    }
+
+    /** The inverse of {@link #joinHalves}. */
+    public static List<Long> splitHalves(Collection<Digest> digests) {
+        return digests.stream()
+                .flatMap(digest -> Stream.of(digest.high, digest.low))
+                .toList();
     }
 
     public boolean isCatalog() {

@@ -51,6 +51,9 @@ public final class Limits {
     /** A cursor has a time for each of its partitions, and must fit into a URL. */
     public static final int MAX_PARTITIONS_PER_FEED_RANGE = 256;
 
+    /** The damaged customers that a position in the feed lists. A cursor must fit into the line of an HTTP request. */
+    public static final int MAX_POSTPONED_SNAPSHOTS = 32;
+
     /** A backup agent that has not polled a shard for so long counts as down. */
     public static final long BACKUP_SILENCE_MILLIS = 5_000;
 

@@ -144,7 +144,7 @@ public final class FeedCollector {
         }
         ChangePage page = Objects.requireNonNull(response).getChangePage();
         int remainingCount = position.countRemainingPartitions();
-        position.passPage(page);
+        position.passPage(topology, page);
         events.addAll(page.getEventsList());
         pageBytes += page.getSerializedSize();
         hasAdvanced = true;

@@ -1,13 +1,16 @@
 package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A mutable {@link FeedCursor}. A reader visits the partitions of its range in rounds, and reads one window of each. Every partition
@@ -76,6 +79,11 @@ public final class FeedPosition {
         if (distance == 0 && cursor.hasWindow()) {
             command.setWindow(cursor.getWindow());
             first = getDigest(cursor.getWindow());
+        } else {
+            command.addAllPostponedDigests(
+                    Digest.splitHalves(Digest.joinHalves(cursor.getPostponedDigestsList()).stream()
+                            .filter(digest -> topology.getPartition(digest) == cursor.getFirstPartition() + offset)
+                            .toList()));
         }
         return Request.newBuilder()
                 .setDigestHigh(first.high())
@@ -84,7 +92,7 @@ public final class FeedPosition {
     }
 
     /** Advances past {@code page}, which answers the request of the current partition. */
-    void passPage(ChangePage page) {
+    void passPage(Topology topology, ChangePage page) {
         FeedWindow window = page.getWindow();
         if (!page.getEndsWindow()) {
             cursor.setWindow(window);
@@ -95,6 +103,7 @@ public final class FeedPosition {
             cursor.setStartTime(Math.max(cursor.getStartTime(), window.getEndTime()));
         }
         fromTimes[offset] = window.getEndTime();
+        replacePostponedDigests(topology, cursor.getFirstPartition() + offset, window);
         minEndTimes[offset] = Math.max(window.getEndTime(), window.getNextMinEndTime());
         long resolvedTime =
                 Math.min(window.getResolvedTime(), offset == 0 ? Long.MAX_VALUE : cursor.getRoundResolvedTime());
@@ -111,6 +120,16 @@ public final class FeedPosition {
         } else {
             cursor.setNextOffset(offset + 1).setRoundResolvedTime(resolvedTime);
         }
+    }
+
+    private void replacePostponedDigests(Topology topology, int partition, FeedWindow window) {
+        List<Digest> digests = Stream.concat(
+                        Digest.joinHalves(cursor.getPostponedDigestsList()).stream()
+                                .filter(digest -> topology.getPartition(digest) != partition),
+                        Digest.joinHalves(window.getPostponedDigestsList()).stream())
+                .limit(Limits.MAX_POSTPONED_SNAPSHOTS)
+                .toList();
+        cursor.clearPostponedDigests().addAllPostponedDigests(Digest.splitHalves(digests));
     }
 
     /** Makes an unfinished snapshot start again, which needs no key. Returns false if the position has no key. */

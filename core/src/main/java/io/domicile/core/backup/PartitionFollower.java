@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
@@ -55,9 +56,10 @@ final class PartitionFollower {
 
     /** Returns the state from which a restart can continue once all earlier changes of the repository are durable. */
     PartitionProgress exportProgress() {
-        PartitionProgress.Builder exported = progress.toBuilder().setPosition(removeKey(progress.getPosition()));
-        repairDigests.forEach(digest -> exported.addRepairDigests(digest.high()).addRepairDigests(digest.low()));
-        return exported.build();
+        return progress.toBuilder()
+                .setPosition(removeKey(progress.getPosition()))
+                .addAllRepairDigests(Digest.splitHalves(repairDigests))
+                .build();
     }
 
     /** Returns why the last request has failed, or the empty string. */
@@ -174,8 +176,21 @@ final class PartitionFollower {
             repairDigests.remove(digest);
             repairWindow = null;
             clearIfDamaged(digest);
+            if (Digest.joinHalves(page.getWindow().getPostponedDigestsList()).contains(digest)) {
+                addPostponedDigest(digest);
+            }
         } else {
             repairWindow = page.getWindow();
+        }
+    }
+
+    private void addPostponedDigest(Digest digest) {
+        List<Digest> postponed = Digest.joinHalves(progress.getPosition().getPostponedDigestsList());
+        if (postponed.size() < Limits.MAX_POSTPONED_SNAPSHOTS && !postponed.contains(digest)) {
+            progress = progress.toBuilder()
+                    .setPosition(progress.getPosition().toBuilder()
+                            .addAllPostponedDigests(Digest.splitHalves(List.of(digest))))
+                    .build();
         }
     }
 
@@ -236,6 +251,8 @@ final class PartitionFollower {
                 .setCompleteTime(Math.max(progress.getCompleteTime(), window.getNextMinEndTime()));
         next.getPositionBuilder()
                 .clearWindow()
+                .clearPostponedDigests()
+                .addAllPostponedDigests(window.getPostponedDigestsList())
                 .setFromTime(endTime)
                 .setMinEndTime(Math.max(endTime, window.getNextMinEndTime()));
         if (next.getEarliestTime() == 0) {

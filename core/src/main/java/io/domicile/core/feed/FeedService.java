@@ -191,7 +191,9 @@ public final class FeedService {
             FeedWindow.Builder window =
                     command.getWindow().toBuilder().setDigestHigh(first.high()).setDigestLow(first.low());
             if (!command.hasWindow()) {
-                window.setEndTime(frontier.closedTime()).setResolvedTime(frontier.resolvedTime());
+                window.setEndTime(frontier.closedTime())
+                        .setResolvedTime(frontier.resolvedTime())
+                        .addAllPostponedDigests(command.getPostponedDigestsList());
             }
             if (command.getOpensFeed()) {
                 return ChangePage.newBuilder().setWindow(window).setEndsWindow(true);

@@ -5,6 +5,7 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each journal record names the time of its predecessor. While that chain is intact, the reader gets changes. Where it is
  * broken, the reader gets a snapshot as of a change in the window, so the chain continues from there. A snapshot omits the
  * records that later changes have written, and those changes complete it. If no such change is known, the snapshot is
- * <em>postponed</em>: the reader gets only an empty first page, and the next window finds the same break.
+ * <em>postponed</em>: the reader gets only an empty first page, and the next window finds the same break. A customer who is
+ * damaged on every replica can become readable without a change, so the window lists it until its snapshot is complete.
  */
 final class PageWriter {
     /** Finding a customer's records takes about as long as copying this many bytes. */
@@ -44,6 +46,7 @@ final class PageWriter {
     private final FeedWindow.Builder window;
     private final ChangePage.Builder page = ChangePage.newBuilder();
     private final HeaderView header = new HeaderView();
+    private final List<Digest> postponedDigests;
     private long remainingBytes;
     private Digest digest;
 
@@ -54,6 +57,7 @@ final class PageWriter {
         this.window = window.toBuilder();
         journal = new JournalReader(customers.getStore());
         endTime = window.getEndTime();
+        postponedDigests = new ArrayList<>(Digest.joinHalves(window.getPostponedDigestsList()));
         remainingBytes = maxBytes;
         digest = new Digest(window.getDigestHigh(), window.getDigestLow());
     }
@@ -66,6 +70,10 @@ final class PageWriter {
     /** Returns the first customer who is not finished. */
     Digest getDigest() {
         return digest;
+    }
+
+    List<Digest> getPostponedDigests() {
+        return postponedDigests;
     }
 
     boolean isFull() {
@@ -90,17 +98,25 @@ final class PageWriter {
      */
     boolean writeCustomer() {
         customers.readHeader(digest.high(), digest.low(), header);
-        if (fromTime != 0 && header.getCommitTime() <= fromTime) {
+        boolean isPostponed = postponedDigests.contains(digest);
+        if (fromTime != 0 && header.getCommitTime() <= fromTime && !(isPostponed && mayEndPostponement())) {
             return true;
         } else if (isForBackup) {
             writeHeader();
         }
         if (!Customers.isResident(header.getPlacement())) {
+            postponedDigests.remove(digest);
             writeDeparture();
             return true;
         }
         Damage damage = customers.findDamage(digest);
-        if (!Customers.isServed(header.getPlacement()) || (damage != null && damage.isUnrepairable())) {
+        if (!Customers.isServed(header.getPlacement()) || (damage != null && isPostponed)) {
+            postponeSnapshot();
+            return true;
+        } else if (damage != null && damage.isUnrepairable()) {
+            if (postponedDigests.size() < Limits.MAX_POSTPONED_SNAPSHOTS) {
+                postponedDigests.add(digest);
+            }
             postponeSnapshot();
             return true;
         }
@@ -110,6 +126,11 @@ final class PageWriter {
         } catch (DamagedCustomerException _) {
             return false;
         }
+    }
+
+    private boolean mayEndPostponement() {
+        return !Customers.isResident(header.getPlacement())
+                || (Customers.isServed(header.getPlacement()) && customers.findDamage(digest) == null);
     }
 
     private void writeHeader() {
@@ -145,7 +166,7 @@ final class PageWriter {
             long knownTime = Math.max(fromTime, window.getCustomerTime());
             if (window.hasSnapshot()) {
                 writeSnapshotPage();
-            } else if (knownTime == 0) {
+            } else if (knownTime == 0 || postponedDigests.contains(digest)) {
                 startSnapshotAtEnd();
             } else {
                 writeChanges(knownTime);
@@ -261,6 +282,7 @@ final class PageWriter {
                 : Math.max(snapshot.getCompleteTime(), header.getCommitTime());
         if (nextKey == null) {
             event.setLast(true).setCompleteTime(completeTime);
+            postponedDigests.remove(digest);
             window.clearSnapshot().setCustomerTime(snapshot.getEndsWindow() ? endTime : snapshot.getTime());
         } else {
             window.setSnapshot(snapshot.toBuilder().setNextKey(nextKey).setCompleteTime(completeTime));
@@ -323,6 +345,10 @@ final class PageWriter {
     }
 
     private FeedWindow buildWindow() {
-        return window.setDigestHigh(digest.high()).setDigestLow(digest.low()).build();
+        return window.setDigestHigh(digest.high())
+                .setDigestLow(digest.low())
+                .clearPostponedDigests()
+                .addAllPostponedDigests(Digest.splitHalves(postponedDigests))
+                .build();
     }
 }

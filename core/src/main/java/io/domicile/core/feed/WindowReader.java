@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,7 @@ final class WindowReader {
                         fromTime, window.getEndTime(), writer.getDigest(), MAX_RECENT_CUSTOMER_COUNT);
         int limit = recent != null || fromTime == 0 ? MAX_RECENT_CUSTOMER_COUNT : MAX_SCANNED_CUSTOMER_COUNT;
         List<Digest> digests = recent != null
-                ? recent
+                ? addPostponedDigests(recent, writer, last)
                 : store.listCustomers(writer.getDigest(), last, limit).stream()
                         .map(RecordStore.IndexEntry::digest)
                         .toList();
@@ -89,6 +90,19 @@ final class WindowReader {
             page.getWindowBuilder().setScansIndex(true);
         }
         return page;
+    }
+
+    /** Returns {@code recent} with the postponed customers in its range, which ends at {@code last} unless it has the maximum size. */
+    private static List<Digest> addPostponedDigests(List<Digest> recent, PageWriter writer, Digest last) {
+        if (writer.getPostponedDigests().isEmpty()) {
+            return recent;
+        }
+        Digest end = recent.size() < MAX_RECENT_CUSTOMER_COUNT ? last : recent.getLast();
+        TreeSet<Digest> digests = new TreeSet<>(recent);
+        writer.getPostponedDigests().stream()
+                .filter(digest -> digest.compareTo(writer.getDigest()) >= 0 && digest.compareTo(end) <= 0)
+                .forEach(digests::add);
+        return List.copyOf(digests);
     }
 
     /** Returns the number of customers that are finished. */

@@ -272,10 +272,14 @@ public final class RequestValidator {
         boolean isValid = command.getFromTime() >= 0
                 && command.getFromTime() < (command.hasWindow() ? window.getEndTime() : Long.MAX_VALUE)
                 && window.getCustomerTime() >= 0
+                && Math.max(command.getPostponedDigestsCount(), window.getPostponedDigestsCount())
+                        <= 2 * Limits.MAX_POSTPONED_SNAPSHOTS
                 && window.getSnapshot().getTime() >= 0
                 // The successor of a key is one byte longer.
                 && window.getSnapshot().getNextKey().size() <= Limits.MAX_KEY_BYTES + 1;
-        return isValid ? null : reportInvalid("the position in the feed has an invalid time or key");
+        return isValid
+                ? null
+                : reportInvalid("the position in the feed has an invalid time or key, or too many postponed_digests");
     }
 
     /** UTF-8 never contains byte 0xFF, so this check also keeps users out of the system keys. */

@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.domicile.core.partition.Customers;
 import io.domicile.storage.RecordStore;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,20 +17,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ApplierRulesTest {
     private static final JavaClasses NODE_CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            // A backup agent has a store of its own.
-            .withImportOption(location -> !location.contains("/core/backup/"))
             .importPackages("io.domicile.core", "io.domicile.server");
+
+    /** A backup agent has a store of its own, and a seeder fills the store of a node that has never started. */
+    private static final Set<String> OTHER_STORE_WRITERS = Set.of("Repository", "ShardSeeder");
 
     @ParameterizedTest
     @ValueSource(strings = {"apply", "beginImport", "beginDeltaImport", "removeCustomers"})
     void onlyCustomersWritesToTheStore(String methodName) {
-        assertThat(listOtherCallers(RecordStore.class, methodName)).containsOnly("Customers");
+        assertThat(listOtherCallers(RecordStore.class, methodName))
+                .filteredOn(caller -> !OTHER_STORE_WRITERS.contains(caller))
+                .containsOnly("Customers");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"add", "install"})
     void onlyCustomersUsesAnImport(String methodName) {
-        assertThat(listOtherCallers(RecordStore.Import.class, methodName)).containsOnly("Customers");
+        assertThat(listOtherCallers(RecordStore.Import.class, methodName)).containsOnly("Customers", "ShardSeeder");
     }
 
     @ParameterizedTest

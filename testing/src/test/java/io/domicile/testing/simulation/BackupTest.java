@@ -35,6 +35,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,16 @@ class BackupTest {
                 "core.backup.StoredHeader",
                 "!placement.getLost()",
                 "true"),
+        POSTPONED_SNAPSHOT_FORGOTTEN(
+                BackupTest::takesPostponedSnapshotAfterRepair,
+                "core.backup.PartitionFollower",
+                ".addAllPostponedDigests(window.getPostponedDigestsList())",
+                ""),
+        RESTORE_POINT_INSIDE_SNAPSHOT(
+                BackupTest::publishesNoRestorePointWhileSnapshotsExpireUnfinished,
+                "core.backup.PartitionFollower",
+                "&& endTime >= next.getCompleteTime()",
+                ""),
         FORGOTTEN_ARRIVAL_KEPT(
                 BackupTest::moveAbroadWaitsForCopyOfForgottenArrival,
                 "core.backup.ForgottenCustomers",
@@ -148,6 +159,50 @@ class BackupTest {
             script.runForMillis(5_000);
 
             assertThat(agent.device.containsMarker(script.customer)).isFalse();
+        });
+    }
+
+    @Test
+    void takesPostponedSnapshotAfterRepair() {
+        runWithBackups(HOUR_SECONDS, (script, checkers) -> {
+            SimulatedBackupAgent agent = checkers.get(EU).agent;
+            agent.stop(false);
+            script.write(EU, "key", "new");
+            Runnable repair = FeedTest.damageAllReplicas(script);
+            // The checker allows a gap in the history only after damage.
+            script.getNode(EU, 2).getDevice().corrupted = true;
+            agent.start();
+            script.runForMillis(5_000);
+            assertThat(listValues(readNewest(script, agent))).containsExactly("old");
+
+            repair.run();
+
+            script.waitUntil(() -> listValues(readNewest(script, agent)).equals(List.of("new")));
+            script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
+            awaitBackup(script, checkers.get(EU));
+        });
+    }
+
+    /** Each snapshot spans later writes, whose journal records expire before the slow agent reads them. */
+    @Test
+    void publishesNoRestorePointWhileSnapshotsExpireUnfinished() {
+        runWithBackups(1, FaultScript.createSettings(1_000), HOUR_SECONDS, (script, checkers) -> {
+            SimulatedBackupAgent agent = checkers.get(US).agent;
+            IntStream.range(0, 8).forEach(index -> script.write(EU, "key" + index, "v".repeat(1_000)));
+            agent.holdsPagesWithEvents = true;
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            for (int index = 0; index < 40; index++) {
+                script.write(US, "key", "value" + index);
+                script.runForMillis(700);
+                if (!agent.heldPages.isEmpty()) {
+                    agent.heldPages.removeFirst().run();
+                }
+            }
+
+            agent.holdsPagesWithEvents = false;
+            agent.heldPages.forEach(Runnable::run);
+            awaitBackup(script, checkers.get(US));
         });
     }
 
@@ -376,9 +431,17 @@ class BackupTest {
     }
 
     private static void runWithBackups(long retentionSeconds, BiConsumer<FaultScript, List<BackupChecker>> steps) {
+        runWithBackups(900, ShardSettings.DEFAULT, retentionSeconds, steps);
+    }
+
+    private static void runWithBackups(
+            int feedRetentionSeconds,
+            ShardSettings settings,
+            long retentionSeconds,
+            BiConsumer<FaultScript, List<BackupChecker>> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
-                FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), 900), retentionSeconds);
-        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {
+                FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), feedRetentionSeconds), retentionSeconds);
+        FaultScript.runWithoutCustomer(topology, settings, script -> {
             List<BackupChecker> checkers = BackupChecker.createCheckers(script.cluster);
             checkers.forEach(checker -> checker.agent.start());
             script.initializeCustomer();

@@ -4,7 +4,6 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;

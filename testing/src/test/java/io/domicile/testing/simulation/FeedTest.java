@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.host.ShardSettings;
@@ -18,6 +19,7 @@ import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -113,6 +115,101 @@ class FeedTest {
         assertThat(MutatedProduct.createRunner(DepartureRunner.class, List.of(bug), workDirectory)
                         .apply(0))
                 .isEqualTo("RESIDENCY");
+    }
+
+    /** The repair commits nothing, so no journal record leads the feed to the customer. */
+    @Test
+    void sendsPostponedSnapshotAfterRepair() {
+        runWithConsumer(900, (script, consumer) -> {
+            consumer.setPaused(true);
+            script.runForMillis(2_000);
+            script.write(EU, "key", "new");
+            Runnable repair = damageAllReplicas(script);
+            consumer.setPaused(false);
+            script.runForMillis(3_000);
+            assertThat(getCount(script, "feed_snapshots_postponed")).isOne();
+
+            repair.run();
+
+            script.waitUntil(() -> script.call(EU, script.createGet("key")).hasTransaction());
+            awaitConsumer(script, consumer);
+            assertThat(consumer.findCursor().getPostponedDigestsList()).isEmpty();
+            script.write(EU, "key", "later");
+            awaitConsumer(script, consumer);
+        });
+    }
+
+    @Test
+    void reportsErasureOfCustomerWithPostponedSnapshot() {
+        runWithConsumer(900, (script, _) -> {
+            Runnable repair = damageAllReplicas(script);
+            FeedConsumer consumer = startConsumer(script);
+            script.waitUntil(
+                    () -> consumer.findCursor() != null && consumer.findCursor().getPostponedDigestsCount() > 0);
+
+            int attempt = RegionRecoveryTest.startErasure(script, EU);
+
+            script.waitUntil(() -> consumer.findDifference(script.customer, null) == null);
+            assertThat(consumer.findCursor().getPostponedDigestsList()).isEmpty();
+            repair.run();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    /**
+     * Makes every replica of {@code eu} consider the customer unrepairable. The result restarts one of them, which has not saved
+     * its mark, and then reads its records as after a transient fault.
+     */
+    static Runnable damageAllReplicas(FaultScript script) {
+        SimulatedNode node = script.getNode(EU, 2);
+        script.runForMillis(200);
+        node.getDevice().disk.delayQueues("store", Duration.ofHours(1));
+        for (SimulatedNode each : script.cluster.listNodes(EU)) {
+            SimulatedShard shard = each.findShard(0);
+            shard.execute(() -> shard.store.markCustomerDamaged(script.customer.digest()));
+        }
+        script.waitUntil(() -> script.cluster.listNodes(EU).stream()
+                .allMatch(each -> each.findShard(0).getStatus().getUnrepairableCustomerCount() == 1));
+        return () -> {
+            node.holdDown(/* losesPower= */ true);
+            node.getDevice().disk.delayQueues("store", Duration.ZERO);
+            node.release();
+        };
+    }
+
+    /** In a trial, two lookups in one journal can disagree, because each finds only what is in memory. */
+    @Test
+    void endsTrialWhoseLookupsDisagree() {
+        runWithConsumer(900, (script, consumer) -> {
+            script.cluster.listNodes(EU).forEach(node -> node.findShard(0).extraTrials.trialsPerLoad = 16);
+
+            IntStream.range(0, 100).forEach(index -> script.write(EU, "key", "value" + index));
+
+            awaitConsumer(script, consumer);
+        });
+    }
+
+    @Test
+    void findsSnapshotThatRepeatsInOneStep(@TempDir Path workDirectory) throws IOException, ClassNotFoundException {
+        String middleText =
+                "); } else { window.setSnapshot(snapshot.toBuilder().setNextKey(nextKey).setCompleteTime(completeTime)); }";
+        PlantedBug.Edit bug = new PlantedBug.Edit(
+                "core.feed.PageWriter",
+                "snapshot.getEndsWindow() ? endTime : snapshot.getTime()" + middleText + "addEvent(event);",
+                "snapshot.getTime()" + middleText + "page.addEvents(event);");
+
+        assertThatThrownBy(
+                        MutatedProduct.loadTestMethod(getClass(), "endsTrialWhoseLookupsDisagree", workDirectory, bug))
+                .hasMessageContaining("reads of one trial");
+    }
+
+    @Test
+    void findsPostponedSnapshotThatIsNeverSent(@TempDir Path workDirectory) throws IOException, ClassNotFoundException {
+        PlantedBug.Edit bug = new PlantedBug.Edit("core.feed.PageWriter", "postponedDigests.add(digest);", "");
+
+        assertThatThrownBy(MutatedProduct.loadTestMethod(
+                        getClass(), "sendsPostponedSnapshotAfterRepair", workDirectory, bug))
+                .hasMessageContaining("simulated time");
     }
 
     @Test

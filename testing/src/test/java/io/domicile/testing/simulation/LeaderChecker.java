@@ -1,7 +1,5 @@
 package io.domicile.testing.simulation;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Entry;
@@ -39,15 +37,15 @@ final class LeaderChecker {
     }
 
     void observeLogRecord(Machine machine, LogRecord record, Entry entry) {
-            if (record.hasEntry()) {
-                long term = entry.getTerm();
-                long[] terms = getTerms(termsByJurisdiction, machine.jurisdiction, record.getPartition());
-                if (terms[record.getHome()] > 0 && term > terms[record.getHome()]) {
-                    electionListeners.forEach(listener -> listener.accept(machine.jurisdiction));
-                }
-                raiseTerm(terms, record, term);
-                raiseTerm(getTerms(termsByMachine, machine.id, record.getPartition()), record, term);
+        if (record.hasEntry()) {
+            long term = entry.getTerm();
+            long[] terms = getTerms(termsByJurisdiction, machine.jurisdiction, record.getPartition());
+            if (terms[record.getHome()] > 0 && term > terms[record.getHome()]) {
+                electionListeners.forEach(listener -> listener.accept(machine.jurisdiction));
             }
+            raiseTerm(terms, record, term);
+            raiseTerm(getTerms(termsByMachine, machine.id, record.getPartition()), record, term);
+        }
     }
 
     /** Is called when {@code request} arrives, and returns the check of its response. */

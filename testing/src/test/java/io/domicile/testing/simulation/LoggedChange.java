@@ -22,7 +22,9 @@ record LoggedChange(Digest digest, int home, Change change) {
 
     /** Returns the default instance for a record without an entry. */
     static Entry parseEntry(LogRecord record) {
-        return record.hasEntry() ? EntryRecordView.copyEntry(record).parseMessage(Entry.parser()) : Entry.getDefaultInstance();
+        return record.hasEntry()
+                ? EntryRecordView.copyEntry(record).parseMessage(Entry.parser())
+                : Entry.getDefaultInstance();
     }
 
     /** Returns no change for the catalog, or for a record without one. */

@@ -2,8 +2,6 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.Environment.require;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
@@ -40,16 +38,16 @@ final class MembershipChecker {
     }
 
     void checkLogRecord(Machine machine, LogRecord record, Entry entry) {
-            if (entry.hasMembership()) {
-                checkVoters(machine, entry.getMembership());
+        if (entry.hasMembership()) {
+            checkVoters(machine, entry.getMembership());
+        }
+        for (Holder holder : entry.getHoldersList()) {
+            Release release =
+                    new Release(record.getPartition(), holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
+            if (holder.hasRelease() && statements.add(holder.getRelease()) && releases.add(release)) {
+                checkRelease(release);
             }
-            for (Holder holder : entry.getHoldersList()) {
-                Release release = new Release(
-                        record.getPartition(), holder.getReplicaId(), holder.getNodeId(), holder.getDiskId());
-                if (holder.hasRelease() && statements.add(holder.getRelease()) && releases.add(release)) {
-                    checkRelease(release);
-                }
-            }
+        }
     }
 
     /** Notes that a restore may bring back the replicas that have left the device. Only the final checks cover those. */

@@ -3,7 +3,6 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.EntryRecordView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Entry;
 import io.domicile.protocol.wire.GroupStatus;

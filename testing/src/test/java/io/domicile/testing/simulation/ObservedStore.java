@@ -33,7 +33,8 @@ record ObservedStore(
         RecordStore delegate,
         BiConsumer<Digest, CustomerHeader> observer,
         Consumer<ChangeView> changeObserver,
-        BooleanSupplier allowsGaps)
+        BooleanSupplier allowsGaps,
+        ExtraTrials trials)
         implements RecordStore {
     @Override
     public void apply(ChangeView change) {
@@ -189,6 +190,7 @@ record ObservedStore(
 
     @Override
     public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+        trials.runTrials(reads);
         return delegate.loadRecords(reads, onLoaded);
     }
 
@@ -209,7 +211,7 @@ record ObservedStore(
 
     @Override
     public StoredRecord getRecord(Digest digest, ByteString key) {
-        return delegate.getRecord(digest, key);
+        return trials.isMissing(key) ? null : delegate.getRecord(digest, key);
     }
 
     @Override
@@ -221,7 +223,9 @@ record ObservedStore(
     @Override
     public ScannedSlice scanSlice(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
-        return delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
+        return trials.isMissing(fromKey)
+                ? ScannedSlice.EMPTY
+                : delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
     }
 
     @Override

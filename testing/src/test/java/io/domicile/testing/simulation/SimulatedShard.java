@@ -51,6 +51,7 @@ final class SimulatedShard implements Network {
     final int startNumber;
     final RecordStore store;
     final WriteAheadLog log;
+    final ExtraTrials extraTrials = new ExtraTrials();
 
     /** The ticks at which the log had capacity. */
     long writableTickCount;
@@ -93,7 +94,7 @@ final class SimulatedShard implements Network {
                 sharedLog.openStream(index, this::execute, scheduler),
                 writeNumber -> monitor.observeDurableWrite(machine, writeNumber),
                 record -> observeLogRecord(record, /* isReplayed= */ false),
- record -> observeLogRecord(record, /* isReplayed= */ true),
+                record -> observeLogRecord(record, /* isReplayed= */ true),
                 node.hasLegacyLog);
         String shardName = machine + "/" + index;
         store = new ObservedStore(
@@ -107,7 +108,8 @@ final class SimulatedShard implements Network {
                     ClosedTimeChecker.checkHeader(environment, this, digest, header);
                 },
                 change -> monitor.observeAppliedChange(machine, change),
-                () -> monitor.allowsSequenceGaps(machine.jurisdiction));
+                () -> monitor.allowsSequenceGaps(machine.jurisdiction),
+                extraTrials);
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         monitor.observeRestart(
                 machine,
@@ -337,14 +339,15 @@ final class SimulatedShard implements Network {
         LogRecord record = Slice.copyOf(encoded).parseMessage(LogRecord.parser());
         Entry entry = LoggedChange.parseEntry(record);
         if (!isReplayed) {
-        cluster.monitor.leaders.observeLogRecord(machine, record, entry);
-        cluster.membershipChecker.checkLogRecord(machine, record, entry);
+            cluster.monitor.leaders.observeLogRecord(machine, record, entry);
+            cluster.membershipChecker.checkLogRecord(machine, record, entry);
         }
         commitTimeObserver.accept(record, entry);
         mergeChecker.observeRecord(record, entry, isReplayed, store);
         if (record.hasEntry() || record.getBase().getIndex() > 0) {
             firstEntryPosition = Math.min(firstEntryPosition, isReplayed ? 0 : log.getLastPosition());
-            LoggedChange.findChange(record, entry).ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
+            LoggedChange.findChange(record, entry)
+                    .ifPresent(change -> cluster.monitor.observeLoggedChange(machine, change));
         }
     }
 

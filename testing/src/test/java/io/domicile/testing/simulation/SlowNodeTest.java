@@ -2,19 +2,66 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.server.admin.NodeHealth;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that is much slower than its peers leads no group, and still votes. */
 class SlowNodeTest {
+    /** An edit of a class in {@code core.lease}, and the test that must fail with it. */
+    enum Bug {
+        LONG_SYNCS_IGNORED(
+                "nodeWithSlowSyncsLeadsNothingAndStillVotes",
+                "SlownessDetector",
+                "longSyncMillis.getPercentOfWindow() > MAX_LONG_SYNC_PERCENT",
+                "false"),
+        LATE_TICKS_IGNORED(
+                "twoSlowReplicasLeaveAllGroupsToTheThird",
+                "SlownessDetector",
+                "Math.max(MAX_LATE_PERCENT, PEER_FACTOR * peerLatePercent)",
+                "100"),
+        PEERS_NOT_COMPARED("generalOverloadMovesNoGroup", "SlownessDetector", "PEER_FACTOR * peerLatePercent", "0"),
+        ONE_PAUSE_COUNTED_IN_FULL(
+                "oneLongPauseIsNoSlowness",
+                "SlownessDetector",
+                "MAX_COUNTED_MILLIS = 1_000",
+                "MAX_COUNTED_MILLIS = 10_000"),
+        BUSY_PEER_RECEIVES_GROUPS(
+                "busyPeersReceiveNoGroup",
+                "LeadershipShedder",
+                "&& peer.getLastReply().getUtilizationPercent() < maxUtilizationPercent",
+                "");
+
+        final String testName;
+        final transient PlantedBug.Edit edit;
+
+        Bug(String testName, String className, String originalText, String replacementText) {
+            this.testName = testName;
+            edit = new PlantedBug.Edit("core.lease." + className, originalText, replacementText);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsPlantedBug(Bug bug, @TempDir Path workDirectory) throws IOException, ClassNotFoundException {
+        // A crash of a node would have a cause.
+        assertThatThrownBy(MutatedProduct.loadTestMethod(getClass(), bug.testName, workDirectory, bug.edit))
+                .isInstanceOf(AssertionError.class)
+                .hasNoCause();
+    }
+
     @ParameterizedTest
     @CsvSource({"150, 250", "1000, 3000"})
     void periodicallyPausedNodeLeadsNothingUntilItIsFastAgain(int pauseMillis, int periodMillis) {
@@ -79,8 +126,8 @@ class SlowNodeTest {
 
             pauseRepeatedly(script, List.of(script.getNode(EU, 0)), 150, 250, 15_000);
 
-            assertThat(listSlowNodes(script)).hasSize(1);
             assertThat(script.sumCounters(EU, "handovers_for_load")).isZero();
+            assertThat(listSlowNodes(script)).hasSize(1);
         });
     }
 
