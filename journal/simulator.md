@@ -17,6 +17,9 @@ The first marker was a prefix and one letter for the customer. 47 of the first 1
 sector headers split markers, and a checksum byte then read as another customer's letter. The letter is now repeated four
 times. A split marker is missed, so values repeat theirs every 40 bytes.
 
+The number in a write's marker had the same flaw. In seeds 2183 and 2603 at `e1fe4c8d`, a sector header cut its last digit, and the header's first byte
+read as that of a purged write. The number is now written twice, in the same six bytes, so the seeds keep their schedules.
+
 Every disk write is scanned once, which also records which customers a disk has ever held. The byte search at the end of
 a move skips the other disks. It is 4% of the profile; no other method has more than 3%.
 

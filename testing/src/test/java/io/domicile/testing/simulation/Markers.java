@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -19,8 +20,11 @@ final class Markers {
     private static final char CONTENTS = 'c';
     private static final char WRITE = 'w';
     private static final int KIND_OFFSET = PREFIX.length() + INDEX_LENGTH;
-    private static final int WRITE_NUMBER_BASE = 100_000;
-    private static final int WRITE_NUMBER_DIGITS = 6;
+
+    /** A write number has this many digits of base 36. It is repeated too, or a byte that splits it could name another write. */
+    private static final int WRITE_NUMBER_DIGITS = 3;
+
+    private static final int WRITE_NUMBER_LIMIT = Math.powExact(Character.MAX_RADIX, WRITE_NUMBER_DIGITS);
     private static final List<String> STEMS = IntStream.rangeClosed('A', 'Z')
             .mapToObj(letter -> PREFIX + Character.toString(letter).repeat(INDEX_LENGTH))
             .toList();
@@ -37,7 +41,9 @@ final class Markers {
 
     /** Returns a contents marker that also identifies one write. */
     static String createWriteMarker(int customerIndex, int writeNumber) {
-        return getStem(customerIndex) + WRITE + (WRITE_NUMBER_BASE + writeNumber);
+        Objects.checkIndex(writeNumber, WRITE_NUMBER_LIMIT);
+        String digits = Integer.toString(WRITE_NUMBER_LIMIT + writeNumber, Character.MAX_RADIX).substring(1);
+        return getStem(customerIndex) + WRITE + digits.repeat(2);
     }
 
     /** Returns the bytes with which every marker of the customer starts. */
@@ -66,9 +72,9 @@ final class Markers {
             int start = offset + KIND_OFFSET + 1;
             int end = start + WRITE_NUMBER_DIGITS;
             if (text.charAt(start - 1) == WRITE
-                    && end <= text.length()
-                    && text.substring(start, end).chars().allMatch(Character::isDigit)) {
-                visitor.accept(Integer.parseInt(text, start, end, 10) - WRITE_NUMBER_BASE);
+                    && text.regionMatches(start, text, end, WRITE_NUMBER_DIGITS)
+ && text.substring(start, end).chars().allMatch(digit -> Character.digit(digit, Character.MAX_RADIX) >= 0)) {
+                visitor.accept(Integer.parseInt(text, start, end, Character.MAX_RADIX));
             }
         }
     }
