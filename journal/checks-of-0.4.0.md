@@ -159,17 +159,33 @@ The model also read the changes of existing tests from `6dc17495` to `2457d6e8`.
 | `LoggedWrites`, `MapTracker`, `FeedIT`, `StreamTest`, `DiskBacklogTest`, `UncommittedCutoverRecoveryTest`, `ImportExportIT`, `SimulatedNode`, `ConsoleIT`, `KnownReplicationFaultsTest` | As strict, for the changed behaviour. `MapTracker` ignores only the features, which change without a version. |
 | `StoppedClockTest`, `ResidenceFiltersTest`, `BalancerTest`, `DueWorkTest`, `RestoredDeploymentIT`, and `RoleTest` in place of one test of `CommandValidationTest` | Stricter. |
 
-The model did not review the later changes of `MergeTest` (one wait rose from 500 to 1,500 ms), `BorderRulesTest` (it lists the jurisdiction names in a notice) and `MergeChecker`.
+## The remaining changes of tests
 
-## Simulator failures without a confirmed cause
+A model that wrote none of them read all changes of these tests from `7ccbac39` to `e1fe4c8d`.
 
-Each appeared once on a branch, and a rebase changed the seed's schedule before it was explained or its fix was confirmed.
+| Test | Judgement |
+|---|---|
+| `ApplierRulesTest` | Weaker: it exempted all of `core.backup` from every rule. Now only `Repository` and `ShardSeeder` may write a store, and the other rules cover the package again. |
+| `MergeTest` | As strict. The longer wait precedes the fault, and the test still requires that the fault strikes during the merge. |
+| `BorderRulesTest` | As strict. The list stays exact, and the new strings come only from a `FeatureSet`, which admits only valid jurisdiction names. |
+| `MergeChecker` (`511f0edf`), `DiscardedEntryRecoveryTest`, `BootstrapTest` | Stricter. The last two no longer expect failures. |
+| `LivenessChecker` | Stricter about intents and quarantines. It erases an `ambiguous_erasure`, which can no longer be released, so that customer has no second workload. |
+| `RepeatedIncarnationTest` | Two expected failures pass with a true `--highest-recovery`. With a false one, only the case of equal numbers is tested. |
+| `RecoveryOperator` | As strict since `866ff937`. It attests the true bound, and retires no disk whose original is alive. |
+| `ForgottenCreationRecoveryTest`, `RecreatedCustomerRecoveryTest` | Narrower, like the product: a customer whose order of creation and erasure is unproven is quarantined, and no longer served or erased. They require its reason, and the value of a kept record. |
+| `TopologyHolderTest` | Narrower, like the product: after `node set-address`, every other node's file is rightly outdated. |
+| `RepairIT` | As strict. It requires exit code 1 for the quarantined customer, and success after its erasure. |
+| `FaultProxy` | As strict. A change of faults waits for every loop, and the receiver of markers is synchronized. |
 
-| Seed | Failure | State |
-|---|---|---|
-| 193 | `LIVENESS`: the feed of `eu` lacked a customer's last state. | Not diagnosed. |
-| 1087 | A backup had a resident without records at a published restore point. | `e27f63e0` fixes the cause that the code suggests. |
-| 164 | A page of the feed looped without end. | `ac08adfe` ends the loop. It has no regression test. |
+## Simulator failures that were first unexplained
+
+Each appeared once on a branch, and a rebase changed the seed's schedule. All three repeated at the commits before those rebases.
+
+| Seed | Commit | Cause | Regression test |
+|---|---|---|---|
+| 193 | `10b1eb18` | A [postponed snapshot never followed a repair](bugs/postponed-snapshot-never-follows.md). The bug was still present, and is fixed. | `FeedTest`, `BackupTest` |
+| 1087 | `10b1eb18` | A [restore point preceded a complete snapshot](backups.md#what-the-simulator-found), as `e27f63e0` had assumed. | `BackupTest` |
+| 164 | `ac280ac9` | A [trial repeated a snapshot](bugs/feed-snapshot-repeats-in-one-step.md), as `ac08adfe` had assumed. | `FeedTest` |
 
 ## The 30-minute run with `--membership`
 

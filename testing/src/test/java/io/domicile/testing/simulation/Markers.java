@@ -42,7 +42,8 @@ final class Markers {
     /** Returns a contents marker that also identifies one write. */
     static String createWriteMarker(int customerIndex, int writeNumber) {
         Objects.checkIndex(writeNumber, WRITE_NUMBER_LIMIT);
-        String digits = Integer.toString(WRITE_NUMBER_LIMIT + writeNumber, Character.MAX_RADIX).substring(1);
+        String digits = Integer.toString(WRITE_NUMBER_LIMIT + writeNumber, Character.MAX_RADIX)
+                .substring(1);
         return getStem(customerIndex) + WRITE + digits.repeat(2);
     }
 
@@ -73,7 +74,9 @@ final class Markers {
             int end = start + WRITE_NUMBER_DIGITS;
             if (text.charAt(start - 1) == WRITE
                     && text.regionMatches(start, text, end, WRITE_NUMBER_DIGITS)
- && text.substring(start, end).chars().allMatch(digit -> Character.digit(digit, Character.MAX_RADIX) >= 0)) {
+                    && text.substring(start, end)
+                            .chars()
+                            .allMatch(digit -> Character.digit(digit, Character.MAX_RADIX) >= 0)) {
                 visitor.accept(Integer.parseInt(text, start, end, Character.MAX_RADIX));
             }
         }
