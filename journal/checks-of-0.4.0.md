@@ -194,3 +194,6 @@ steps of 1 ms of CPU time took 100 to 380 ms. From 330 s on no group kept a lead
 
 The search for one customer's linearization also ran out of its budget, since no final scan had ruled out that customer's unknown writes. An order exists at the call
 where it stopped: of the unknown writes before it, one payment of 112 and one put took effect. That order is model-derived, and does not cover the last 50 calls.
+
+The second run had the same seed and commit, and twenty cores at a raised priority. It **passed:** 296 faults, 86 changes of nodes with 14 recoveries, 1,015,355 successful
+transactions and scans, 17,657 transactions across customers and 3,842 moves. The audit of 55 nodes found nothing.
