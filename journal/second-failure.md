@@ -22,6 +22,20 @@ that `bench` reports.
 In the last run, twelve independent HTTP writers waited 0.5 to 0.8 s. They revealed the second stall, which the generator's
 figure had hidden in one long gap.
 
+## Log or merge
+
+With three shards per node, each shard's part of the 4.4 GiB of `scale-second-failure-merge` was below the cost of a full copy, so the log was kept. The returning node then logged and
+applied every version of 300 documents, and writes were out for 13.6 s (one run, nodes on 20 idle cores).
+
+A merge copies at most one customer per entry, and a delta is no larger than the entries that it replaces. So the limit for an unreachable replica is now the cost of the comparison plus that of one mean customer
+per entry. With as many entries as customers, as in `bank`, the old limit is the lower one.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| A sketch of the overwritten bytes | It adds work to every applied entry. A merge is not slower for appended bytes either. |
+| Choosing when the replica returns | The survivors would keep gigabytes that nobody reads. |
+| The same limit for a reachable replica | Large writes could drop the backlog of a running merge, which would then repeat. |
+
 ## What misses the limit
 
 | Case | Write outage | Notes |

@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.LogCompactor;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counter;
@@ -29,8 +30,11 @@ public final class LogRetention {
     /** A leader's window. With less room, a follower drops most of each window, and may never catch up. */
     private static final int MIN_BACKLOG_CHUNKS = 8;
 
-    /** A merge spends as much time on a customer as a backlog does on entries of this size. */
-    private static final int MERGE_COST_BYTES_PER_CUSTOMER = 1 << 10;
+    /** A merge spends as much time on the copy of a small customer as a backlog does on entries of this size. */
+    private static final int COPY_COST_BYTES_PER_CUSTOMER = 1 << 10;
+
+    /** The same for the comparison of a customer's sequence numbers. */
+    private static final int COMPARISON_COST_BYTES_PER_CUSTOMER = 128;
 
     /** The log also has padding, and the records of other shards. */
     private static final long MAX_RETAINED_DISK_BYTES = 32L << 30;
@@ -158,8 +162,8 @@ public final class LogRetention {
             return "they exceed the size limit";
         }
         // Overwrites can make a backlog larger than the whole store, which is the most that a merge copies.
-        if (diskBacklogBytes
-                > store.getStoredBytes() + (long) MERGE_COST_BYTES_PER_CUSTOMER * store.getCustomerCount()) {
+        if (diskBacklogBytes > estimateFullCopyCostBytes()
+                || (diskBacklogBytes > settings.getRecentLogBytes() && hasFewLargeEntries())) {
             return "a merge is faster";
         }
         if (log.getRetainedBytes() == 0) {
@@ -172,6 +176,31 @@ public final class LogRetention {
             return "they delay erasures";
         }
         return clock.getNowMillis() - lastReleaseMillis > MAX_RETENTION_MILLIS ? "they exceed the time limit" : null;
+    }
+
+    private long estimateFullCopyCostBytes() {
+        return store.getStoredBytes() + COPY_COST_BYTES_PER_CUSTOMER * store.getCustomerCount();
+    }
+
+    /**
+     * Returns whether the backlogs of unreachable replicas cost more than a merge that copies one customer per entry. Those of
+     * reachable replicas do not count: a running merge needs its backlog, and would otherwise repeat under large writes.
+     */
+    private boolean hasFewLargeEntries() {
+        long byteCount = 0;
+        long entryCount = 0;
+        for (Partition partition : partitions.getActive()) {
+            if (!partition.getReplicas().getListedOthers().stream().allMatch(RemoteReplica::isReachable)) {
+                for (RaftGroup group : partition.getGroups()) {
+                    byteCount += group.getCompactor().getDiskBacklogBytes();
+                    entryCount += group.getCompactor().countDiskBacklogEntries();
+                }
+            }
+        }
+        double changedFraction = (double) entryCount / Math.max(1, store.getCustomerCount());
+        long fixedCostBytes =
+                settings.getRecentLogBytes() + COMPARISON_COST_BYTES_PER_CUSTOMER * store.getCustomerCount();
+        return byteCount > fixedCostBytes + changedFraction * estimateFullCopyCostBytes();
     }
 
     /** The retained log takes at most half of the space that checkpoints of the full size do not need. */

@@ -57,6 +57,11 @@ public final class LogCompactor {
         return retainedLog.getSizeBytes();
     }
 
+    /** Returns the number of entries that {@link #getDiskBacklogBytes} covers. */
+    public long countDiskBacklogEntries() {
+        return retainedLog.countEntries();
+    }
+
     /** Returns the position from which the storage should stay readable, or {@link Long#MAX_VALUE}. */
     public long getRetainedPosition() {
         return retainedLog.getFirstPosition();

@@ -160,6 +160,11 @@ final class RetainedLog {
         return sizeBytes;
     }
 
+    /** Returns the number of entries that {@link #getSizeBytes} covers. */
+    long countEntries() {
+        return Math.max(0, log.getBaseIndex() - releasedIndex);
+    }
+
     /** Estimates the size of all entries after {@code index}, those in memory included. */
     long estimateBytesAfter(long index) {
         return estimateCompactedBytes(index) + log.countBytes(index, log.getLastIndex());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.MoveState;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class LogRetentionTest {
     private static final int RETAINED_LOG_BYTES = 200_000;
     private static final int VALUE_BYTES = 5_000;
+    private static final int NEIGHBOR_COUNT = 2_000;
 
     @Test
     void oneGroupMayUseTheLimitOfAllGroups() {
@@ -43,6 +45,16 @@ class LogRetentionTest {
     }
 
     @Test
+    void fewLargeEntriesAmongManyCustomersAreMerged() {
+        assertThat(countMergesAfterWrites(4 * RETAINED_LOG_BYTES)).isPositive();
+    }
+
+    @Test
+    void backlogBelowTheCostOfTheComparisonIsKept() {
+        assertThat(countMergesAfterWrites(2 * RETAINED_LOG_BYTES)).isZero();
+    }
+
+    @Test
     void cutoverScrubsTheBacklog() {
         runWithLargeStore(createSettings().withBufferBytes(RETAINED_LOG_BYTES, 20 * RETAINED_LOG_BYTES), script -> {
             SimulatedNode follower = missWrites(script, 10 * VALUE_BYTES);
@@ -57,6 +69,19 @@ class LogRetentionTest {
             restartNode(script, follower);
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    /** Only the cost of a merge limits the backlog, which stays below the cost of copying all customers. */
+    private static long countMergesAfterWrites(int byteCount) {
+        AtomicLong mergeCount = new AtomicLong();
+        ShardSettings settings =
+                createSettings().withBufferBytes(RETAINED_LOG_BYTES, RETAINED_LOG_BYTES, 100L * RETAINED_LOG_BYTES);
+        FaultScript.runWithNeighbors(NEIGHBOR_COUNT, settings, script -> {
+            SimulatedNode follower = missWrites(script, byteCount);
+            restartNode(script, follower);
+            mergeCount.set(script.getCounter(follower, "merges_started"));
+        });
+        return mergeCount.get();
     }
 
     private static void runWithLargeStore(Consumer<FaultScript> steps) {
