@@ -30,6 +30,10 @@ final class CallDispatcher implements AutoCloseable {
         workers[routingIndex % workers.length].submitCall(call);
     }
 
+    int getMaxOutstandingCount() {
+        return Stream.of(workers).mapToInt(IoWorker::getMaxOutstandingCount).sum();
+    }
+
     boolean isIoThread() {
         return Stream.of(workers).anyMatch(IoWorker::isCurrentThread);
     }

@@ -126,6 +126,10 @@ final class IoWorker implements ClientNetwork {
         scheduleFlush(loop.inEventLoop());
     }
 
+    int getMaxOutstandingCount() {
+        return maxOutstandingCount;
+    }
+
     /** On the loop, a callback that repeats the call would recurse without end, because only the loop drains the inbox. */
     private void rejectExcessCall(Call call) {
         if (loop.inEventLoop() && !isClosed) {

@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.TransactionCoordinator;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Limits;
@@ -25,9 +26,14 @@ final class PartSender {
         this.dispatcher = dispatcher;
         coordinator = new TransactionCoordinator<>(
                 decoder.getJurisdiction(),
-                timeoutMillis,
+                new ClientSettings(
+                        timeoutMillis,
+                        dispatcher.getMaxOutstandingCount(),
+                        ClientSettings.DEFAULT.maxOutstandingBytes(),
+                        ClientSettings.DEFAULT.maxCachedCustomers()),
                 Clock.SYSTEM,
                 new SecureRandom().nextLong(),
+                digest -> topology.getPartition(digest.high(), digest.low()),
                 call -> dispatcher.dispatchCall(call.getPartition(topology), call),
                 (call, response) -> decoder.decodeTransaction(response, decoder.decodeTrace(call, response)));
     }

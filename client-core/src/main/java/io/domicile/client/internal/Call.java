@@ -57,6 +57,9 @@ public abstract class Call {
     private boolean canChangeState;
     boolean needsResidence;
 
+    /** Customers stay locked until it has run, so it overtakes the calls that wait for a window. */
+    boolean releasesLocks;
+
     @Nullable
     Failure validationFailure;
 

@@ -45,6 +45,7 @@ final class CoordinatedTransaction<T> {
 
     private final TransactionCoordinator<T> coordinator;
     private final TransactionParts transaction;
+    private final TransactionAdmission.Permit permit;
     private final Consumer<Outcome<T>> listener;
     private final int deciderIndex;
     private final long startNanos;
@@ -54,12 +55,17 @@ final class CoordinatedTransaction<T> {
     private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
 
     CoordinatedTransaction(
-            TransactionCoordinator<T> coordinator, TransactionParts transaction, Consumer<Outcome<T>> listener) {
+            TransactionCoordinator<T> coordinator,
+            TransactionParts transaction,
+            TransactionAdmission.Permit permit,
+            long startNanos,
+            Consumer<Outcome<T>> listener) {
+        this.permit = permit;
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.listener = listener;
         deciderIndex = transaction.parts.size() - 1;
-        startNanos = coordinator.clock.getMonotonicNanos();
+        this.startNanos = startNanos;
         startTime = TimeUnit.MILLISECONDS.toMicros(coordinator.clock.getWallMillis());
     }
 
@@ -143,7 +149,9 @@ final class CoordinatedTransaction<T> {
                     .addParticipantDigests(digest.low());
             results.add(prepared.get(index).result());
         }
+        permit.startDecide();
         sendPart(deciderIndex, TransactionPart.newBuilder().setDecide(decide), reply -> {
+            permit.finishDecide();
             Failure failure = reply.failure();
             if (failure == null) {
                 commitParts(reply.partTime());
@@ -256,6 +264,7 @@ final class CoordinatedTransaction<T> {
                 startNanos, (finished, response) -> onReply.accept(decodeReply(index, finished, response)));
         call.setTransaction(
                 writer.getSlice(), part.digest(), part.issuer(), /* isQuorumRead= */ false, /* isWrite= */ true);
+        call.releasesLocks = fields.hasDecide();
         coordinator.dispatcher.accept(call);
     }
 

@@ -79,7 +79,7 @@ final class Link {
     /** The calls that address the shard itself, such as lease renewals. They do not wait for {@link #maxCallId}. */
     private final ArrayDeque<Call> controlCalls = new ArrayDeque<>(0);
 
-    /** Small calls that are older than those of {@link #smallCalls}, because they have waited for a leader. */
+    /** Small calls that precede those of {@link #smallCalls}, because they are older or release locks. */
     private final ArrayDeque<Call> olderCalls = new ArrayDeque<>(0);
 
     private final ArrayDeque<Call> smallCalls = new ArrayDeque<>();
@@ -233,8 +233,8 @@ final class Link {
     private boolean mayOvertake(Call call, long nowNanos) {
         return call.getRequestBytes() < LARGE_REQUEST_BYTES
                 && !smallCalls.isEmpty()
-                && call.startNanos - smallCalls.element().startNanos < 0
-                && !call.isOverdue(nowNanos);
+                && (call.releasesLocks
+                        || (call.startNanos - smallCalls.element().startNanos < 0 && !call.isOverdue(nowNanos)));
     }
 
     private boolean hasSmallCalls() {

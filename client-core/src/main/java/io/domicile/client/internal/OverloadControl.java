@@ -36,7 +36,9 @@ final class OverloadControl {
         if (call.tokenSource != null || (budgetsByCustomer.isEmpty() && call.refusingBudget == null)) {
             return true;
         }
-        RetryBudget customerBudget = call.accessesRecords() ? budgetsByCustomer.get(call.getDigest()) : null;
+        // A residence check is never sent, so no response would return its token.
+        boolean needsToken = call.accessesRecords() && !(call instanceof ResidenceCheck);
+        RetryBudget customerBudget = needsToken ? budgetsByCustomer.get(call.getDigest()) : null;
         RetryBudget budget = customerBudget != null ? customerBudget : call.refusingBudget;
         if (budget == null) {
             return true;

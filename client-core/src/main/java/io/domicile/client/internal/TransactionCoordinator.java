@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class TransactionCoordinator<T> {
     final BiFunction<Call, ResponseView, T> decoder;
     private final String jurisdiction;
     private final AtomicLong nextNonce;
+    private final TransactionAdmission admission;
 
     /** For each decider with a forget in flight, the ids that wait for the next one. */
     private final Map<Digest, List<TransactionId>> forgettableIds = new HashMap<>();
@@ -50,22 +52,25 @@ public final class TransactionCoordinator<T> {
     /**
      * Creates the coordinator of a client in {@code jurisdiction}.
      *
+     * @param settings its limits apply to the unfinished transactions of all threads together
      * @param firstNonce a random number
      * @param dispatcher submits a call to the core of its partition, from any thread
      * @param decoder also decodes failures
      */
     public TransactionCoordinator(
             String jurisdiction,
-            long timeoutMillis,
+            ClientSettings settings,
             Clock clock,
             long firstNonce,
+            ToIntFunction<Digest> partitioner,
             Consumer<Call> dispatcher,
             BiFunction<Call, ResponseView, T> decoder) {
         this.jurisdiction = jurisdiction;
         this.clock = clock;
         this.dispatcher = dispatcher;
         this.decoder = decoder;
-        timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.requestTimeoutMillis());
+        admission = new TransactionAdmission(settings, clock::getMonotonicNanos, partitioner);
         nextNonce = new AtomicLong(firstNonce);
     }
 
@@ -73,9 +78,25 @@ public final class TransactionCoordinator<T> {
     public void startTransaction(TransactionParts parts, Consumer<Outcome<T>> listener) {
         if (parts.validationFailure != null) {
             listener.accept(new Outcome<>(List.of(), parts.validationFailure));
-        } else {
-            new CoordinatedTransaction<>(this, parts, listener).startAttempt();
+            return;
         }
+        long startNanos = clock.getMonotonicNanos();
+        admission.requestPermit(parts.getDecider(), parts.computeByteCount(), new TransactionAdmission.Listener() {
+            @Override
+            public void handleAdmission(TransactionAdmission.Permit permit) {
+                new CoordinatedTransaction<>(TransactionCoordinator.this, parts, permit, startNanos, outcome -> {
+                            permit.release();
+                            listener.accept(outcome);
+                        })
+                        .startAttempt();
+            }
+
+            @Override
+            public void handleRefusal(Failure failure) {
+                listener.accept(
+                        new Outcome<>(List.of(), TransactionParts.addPartIndex(failure, parts.parts.size() - 1)));
+            }
+        });
     }
 
     /** Waits up to {@code timeoutMillis} until finished transactions have released their locks. No I/O thread may call it. */
@@ -98,6 +119,7 @@ public final class TransactionCoordinator<T> {
                         .wrap(Requests.createControl(digest, jurisdiction, control)
                                 .toByteArray()),
                 null);
+        call.releasesLocks = !control.hasAwaitRelease();
         dispatcher.accept(call);
     }
 

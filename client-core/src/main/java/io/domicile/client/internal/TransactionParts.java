@@ -81,6 +81,18 @@ public final class TransactionParts {
                         .build();
     }
 
+    Digest getDecider() {
+        return parts.get(parts.size() - 1).digest();
+    }
+
+    long computeByteCount() {
+        long byteCount = 0;
+        for (Part part : parts) {
+            byteCount += part.request().getLength();
+        }
+        return byteCount;
+    }
+
     private @Nullable Failure validatePart(RequestView request, Digest digest) {
         for (int index = 0; index < parts.size(); index++) {
             if (parts.get(index).digest().equals(digest)) {
