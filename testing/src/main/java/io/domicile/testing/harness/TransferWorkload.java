@@ -91,7 +91,7 @@ final class TransferWorkload {
         tasks.joinAll(timeout);
     }
 
-    /** Abandons half of the transfers after the debit, as a crash of the application would. */
+    /** Abandons half of the transfers after the debit or the credit, as a crash of the application would. */
     private void runTransfers(String workerName, SplittableRandom random) throws InterruptedException {
         for (int index = 0; !isStopping; index++) {
             int payerIndex = random.nextInt(customerIds.size());
@@ -100,7 +100,11 @@ final class TransferWorkload {
                     customerIds.get(payerIndex),
                     customerIds.get((payerIndex + random.nextInt(1, customerIds.size())) % customerIds.size()),
                     random.nextLong(1, MAX_AMOUNT));
-            boolean accepted = index % 4 < 2 ? service.debitPayer(transfer) : service.runTransfer(transfer);
+            boolean accepted = switch (index % 4) {
+case 0 -> service.debitPayer(transfer);
+case 1 -> service.creditPayee(transfer);
+default -> service.runTransfer(transfer);
+};
             if (index % 4 == 2 && service.runTransfer(transfer) != accepted) {
                 log.reportViolation(Check.TRANSFER, "the repeat of transfer " + transfer.id() + " had another result");
             } else if (index % 4 == 3) {

@@ -61,7 +61,7 @@ final class Clearing {
     boolean settleTransfer(String jurisdiction, Transfer transfer) throws InterruptedException {
         String reference = transfer.getReference();
         List<Operation> completion = new ArrayList<>(List.of(Operation.delete(OUTBOX_PREFIX + reference)));
-        boolean isCredited = payOut(transfer.payee(), reference, transfer);
+        boolean isCredited = creditPayee(transfer);
         if (!isCredited && !payOut(transfer.payer(), "refund:" + reference, transfer)) {
             completion.add(Operation.put("unclaimed/" + reference, transfer.encodeValue()));
         }
@@ -70,7 +70,11 @@ final class Clearing {
         return isCredited;
     }
 
-    int relayOutboxes() throws InterruptedException {
+    boolean creditPayee(Transfer transfer) throws InterruptedException {
+return payOut(transfer.payee(), transfer.getReference(), transfer);
+}
+
+int relayOutboxes() throws InterruptedException {
         int settledCount = 0;
         for (String jurisdiction : router.listJurisdictions()) {
             for (int index = 0; index < CUSTOMER_COUNT; index++) {
