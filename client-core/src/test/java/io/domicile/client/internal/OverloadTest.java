@@ -154,37 +154,41 @@ class OverloadTest {
     }
 
     @Test
-void checksTheResidenceOfAHotDeciderWithoutAToken() {
-Response.Builder refusal = fail(FAILURE_CODE_OVERLOADED);
-refusal.getFailureBuilder().setHotCustomer(true);
-cluster.answerRequests(attempt -> refusal);
-Call write = submitWrites(1).get(0);
-List<Boolean> failureFlags = new ArrayList<>();
+    void checksTheResidenceOfAHotDeciderWithoutAToken() {
+        Response.Builder refusal = fail(FAILURE_CODE_OVERLOADED);
+        refusal.getFailureBuilder().setHotCustomer(true);
+        cluster.answerRequests(attempt -> refusal);
+        Call write = submitWrites(1).get(0);
+        List<Boolean> failureFlags = new ArrayList<>();
 
-cluster.core.submit(new ResidenceCheck(write.getDigest(), write.getIssuer(), cluster.getMonotonicNanos(), (call, response) -> failureFlags.add(response.hasFailure())));
-cluster.deliverEvents();
+        cluster.core.submit(new ResidenceCheck(
+                write.getDigest(),
+                write.getIssuer(),
+                cluster.getMonotonicNanos(),
+                (call, response) -> failureFlags.add(response.hasFailure())));
+        cluster.deliverEvents();
 
-assertThat(failureFlags).containsExactly(false);
-}
+        assertThat(failureFlags).containsExactly(false);
+    }
 
-@Test
-void sendsAStepThatReleasesLocksBeforeOlderCalls() {
-cluster.leaseScript = attempt -> null;
-cluster.advanceMillis(10);
-cluster.runCall(createRead(1));
-extendWindow(0);
-List<RecordedCall> calls = new ArrayList<>(submitWrites(2));
-cluster.advanceMillis(10);
-RecordedCall step = cluster.submitCall(createWrite(1));
-step.releasesLocks = true;
-calls.add(step);
-cluster.deliverEvents();
-extendWindow(1);
+    @Test
+    void sendsAStepThatReleasesLocksBeforeOlderCalls() {
+        cluster.leaseScript = attempt -> null;
+        cluster.advanceMillis(10);
+        cluster.runCall(createRead(1));
+        extendWindow(0);
+        List<RecordedCall> calls = new ArrayList<>(submitWrites(2));
+        cluster.advanceMillis(10);
+        RecordedCall step = cluster.submitCall(createWrite(1));
+        step.releasesLocks = true;
+        calls.add(step);
+        cluster.deliverEvents();
+        extendWindow(1);
 
-assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(false, false, true);
-}
+        assertThat(calls).map(RecordedCall::hasSucceeded).containsExactly(false, false, true);
+    }
 
-@Test
+    @Test
     void sendsAProbeThatLaterCallsKeepAtTheHeadOfAThrottledQueue() {
         cluster.leaseScript = attempt -> {
             cluster.attempts.add(attempt);

@@ -118,7 +118,9 @@ class TransactionAdmissionTest {
         long serviceNanos = SECONDS.toNanos(1) / decidesPerSecond;
         admissionListener = permit -> {
             long endNanos = nowNanos + MILLISECONDS.toNanos(roundTripMillis);
-            endNanos = decides.isEmpty() ? endNanos : Math.max(endNanos, decides.getLast().endNanos() + serviceNanos);
+            endNanos = decides.isEmpty()
+                    ? endNanos
+                    : Math.max(endNanos, decides.getLast().endNanos() + serviceNanos);
             permit.startDecide();
             decides.add(new RunningDecide(permit, nowNanos, endNanos));
         };

@@ -101,10 +101,10 @@ final class TransferWorkload {
                     customerIds.get((payerIndex + random.nextInt(1, customerIds.size())) % customerIds.size()),
                     random.nextLong(1, MAX_AMOUNT));
             boolean accepted = switch (index % 4) {
-case 0 -> service.debitPayer(transfer);
-case 1 -> service.creditPayee(transfer);
-default -> service.runTransfer(transfer);
-};
+                case 0 -> service.debitPayer(transfer);
+                case 1 -> service.creditPayee(transfer);
+                default -> service.runTransfer(transfer);
+            };
             if (index % 4 == 2 && service.runTransfer(transfer) != accepted) {
                 log.reportViolation(Check.TRANSFER, "the repeat of transfer " + transfer.id() + " had another result");
             } else if (index % 4 == 3) {

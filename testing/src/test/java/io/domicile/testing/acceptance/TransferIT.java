@@ -116,20 +116,21 @@ class TransferIT {
     }
 
     @Test
-void paysOnceIfThePayeeMovesAfterAnAbandonedCredit() throws InterruptedException {
-openAccount("eu:abandoning-payer");
-openAccount("us:credited-payee");
-assertThat(service.creditPayee(new Transfer("1", "eu:abandoning-payer", "us:credited-payee", 5))).isTrue();
-assertThat(readBalance("us:credited-payee")).isEqualTo(INITIAL_BALANCE + 5);
-new Curl(CLUSTER, "us-1", "admin").moveCustomer("us:credited-payee", "br-1");
+    void paysOnceIfThePayeeMovesAfterAnAbandonedCredit() throws InterruptedException {
+        openAccount("eu:abandoning-payer");
+        openAccount("us:credited-payee");
+        assertThat(service.creditPayee(new Transfer("1", "eu:abandoning-payer", "us:credited-payee", 5)))
+                .isTrue();
+        assertThat(readBalance("us:credited-payee")).isEqualTo(INITIAL_BALANCE + 5);
+        new Curl(CLUSTER, "us-1", "admin").moveCustomer("us:credited-payee", "br-1");
 
-assertThat(service.relayOutboxes()).isOne();
+        assertThat(service.relayOutboxes()).isOne();
 
-assertThat(readBalance("eu:abandoning-payer")).isEqualTo(INITIAL_BALANCE - 5);
-assertThat(readBalance("us:credited-payee")).isEqualTo(INITIAL_BALANCE + 5);
-}
+        assertThat(readBalance("eu:abandoning-payer")).isEqualTo(INITIAL_BALANCE - 5);
+        assertThat(readBalance("us:credited-payee")).isEqualTo(INITIAL_BALANCE + 5);
+    }
 
-@Test
+    @Test
     void completesOpenTransferAfterThePayerIsErased() throws InterruptedException {
         openAccount("eu:closing");
         openAccount("br:heir");

@@ -39,7 +39,10 @@ final class SimulatedCoordinator {
         client = new SimulatedClient(cluster, machine, cluster.maps.getTopology(), random);
         coordinator = new TransactionCoordinator<>(
                 Scenario.JURISDICTIONS.get(machine.jurisdiction),
-                ClientSettings.DEFAULT, machine.clock, random.nextLong(), digest -> cluster.maps.getTopology().getPartition(digest.high(), digest.low()),
+                ClientSettings.DEFAULT,
+                machine.clock,
+                random.nextLong(),
+                digest -> cluster.maps.getTopology().getPartition(digest.high(), digest.low()),
                 call -> events.scheduleNanos(
                         1, () -> stepScheduler.accept(decodeRequest(call), () -> client.submit(call))),
                 (_, response) -> response.toMessage().getTransaction());

@@ -71,10 +71,10 @@ final class Clearing {
     }
 
     boolean creditPayee(Transfer transfer) throws InterruptedException {
-return payOut(transfer.payee(), transfer.getReference(), transfer);
-}
+        return payOut(transfer.payee(), transfer.getReference(), transfer);
+    }
 
-int relayOutboxes() throws InterruptedException {
+    int relayOutboxes() throws InterruptedException {
         int settledCount = 0;
         for (String jurisdiction : router.listJurisdictions()) {
             for (int index = 0; index < CUSTOMER_COUNT; index++) {

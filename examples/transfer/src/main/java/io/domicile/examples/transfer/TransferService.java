@@ -54,12 +54,12 @@ public final class TransferService {
      * Like {@link #runTransfer}, but returns one transaction earlier. {@link #relayOutboxes} deletes the outbox record, and
      * refunds the payer if the payee has refused the amount.
      */
-public boolean creditPayee(Transfer transfer) throws InterruptedException {
-String route = selectRoute(transfer);
-return route.equals(DIRECT) || (!route.equals(DECLINED) && clearing.creditPayee(transfer));
-}
+    public boolean creditPayee(Transfer transfer) throws InterruptedException {
+        String route = selectRoute(transfer);
+        return route.equals(DIRECT) || (!route.equals(DECLINED) && clearing.creditPayee(transfer));
+    }
 
-/** Completes all transfers abroad whose payers are debited, and returns their count. */
+    /** Completes all transfers abroad whose payers are debited, and returns their count. */
     public int relayOutboxes() throws InterruptedException {
         return clearing.relayOutboxes();
     }
