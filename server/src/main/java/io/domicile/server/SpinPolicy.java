@@ -34,7 +34,10 @@ final class SpinPolicy {
         sampleNanos = nowNanos;
     }
 
-    /** {@code operationCount} is the number of requests and applied entries since the shard's start. */
+    /**
+     * {@code operationCount} is the number of requests and applied entries since the shard's start, without the requests of the
+     * HTTP API. Those wait for its threads anyway, and spinning would take a third of their CPU time.
+     */
     boolean shouldSpin(long nowNanos, long operationCount) {
         long elapsedNanos = nowNanos - sampleNanos;
         if (hasEnoughCores && elapsedNanos >= SAMPLE_NANOS) {

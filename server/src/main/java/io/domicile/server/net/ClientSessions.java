@@ -58,6 +58,7 @@ final class ClientSessions {
     private final FrameIntervalPolicy frameIntervalPolicy = new FrameIntervalPolicy(System.nanoTime());
     private boolean awaitsPoll;
     private long requestCount;
+private long gatewayRequestCount;
     private long exhaustedSliceCount;
 
     /** The total time during which requests waited for a later slice. */
@@ -189,7 +190,8 @@ final class ClientSessions {
                             .build());
             return;
         }
-        boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
+        gatewayRequestCount += user.role() == Role.NODE ? 1 : 0;
+boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
         if (RequestAuditor.needsAudit(request, user)) {
             auditRequest(request.copyRequest(), user, responder);
             return;
@@ -212,7 +214,9 @@ final class ClientSessions {
         shard.receiveRequest(request, user.role(), observer);
     }
 
-    private void traceWrite(RequestView request, Role role, Responder responder) {
+    long getGatewayRequestCount() { return gatewayRequestCount; }
+
+private void traceWrite(RequestView request, Role role, Responder responder) {
         WriteStageTimer stageTimer = metrics.getShardMeter(shardIndex).getWriteStageTimer();
         long startNanos = System.nanoTime();
         shard.receiveRequest(request, role, response -> {

@@ -86,7 +86,10 @@ public final class ShardConnections implements Network {
         clients.runRequests();
     }
 
-    /** Writes everything that was sent since the last call, with one socket flush per connection. */
+    /** Returns how many requests the clients of nodes have sent, which are mainly calls of the HTTP API. */
+public long getGatewayRequestCount() { return clients.getGatewayRequestCount(); }
+
+/** Writes everything that was sent since the last call, with one socket flush per connection. */
     public void flush() {
         peers.flush();
         clients.flush();
