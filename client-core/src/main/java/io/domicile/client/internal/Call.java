@@ -220,6 +220,7 @@ public abstract class Call {
      */
     protected final void resetCall() {
         encodedRequest = NO_REQUEST;
+        releasesLocks = false;
         startNanos = 0;
         timeoutMillis = 0;
         refusingBudget = null;
