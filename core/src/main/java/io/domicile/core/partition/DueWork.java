@@ -7,11 +7,13 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Work;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,19 @@ public final class DueWork implements ApplySubscriber {
     /** No due time is set further ahead. */
     private static final long MAX_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
-    private final NavigableSet<Key> dueTimes = new TreeSet<>();
+    private static final int SLOT_COUNT = 512;
+
+/** {@code work} has a due time. */
+private record RecentWork(Digest digest, int home, Work work) {}
+
+/**
+     * A direct-mapped cache in front of the trees. Nearly all work ends within milliseconds, so it enters them only when it is due
+     * or evicted. See {@code journal/transactions.md}.
+     */
+private final @Nullable RecentWork[] slots = new RecentWork[SLOT_COUNT];
+
+private final BitSet occupiedSlots = new BitSet(SLOT_COUNT);
+private final NavigableSet<Key> dueTimes = new TreeSet<>();
     private final NavigableSet<Key> prepareTimes = new TreeSet<>();
 
     /** By home: the last result of {@link #pollDueCustomers}. */
@@ -50,7 +64,11 @@ public final class DueWork implements ApplySubscriber {
      * call that has reached its limit, so work that cannot finish does not displace the rest.
      */
     public List<Digest> pollDueCustomers(int home, long time, int limit) {
-        List<Digest> digests = new ArrayList<>();
+        for (int slot = occupiedSlots.nextSetBit(0); slot >= 0; slot = occupiedSlots.nextSetBit(slot + 1)) {
+RecentWork recent = Objects.requireNonNull(slots[slot]);
+if (recent.home() == home && isDue(recent.work().getDueTime(), time)) { evictSlot(slot); }
+}
+List<Digest> digests = new ArrayList<>();
         while (digests.size() < limit && !dueTimes.isEmpty()) {
             Key key = dueTimes.higher(Objects.requireNonNullElse(polledKeys[home], new Key(home, 0, Digest.MAX)));
             if (key != null && key.home() == home && !isDue(key.time(), time)) {
@@ -67,13 +85,17 @@ public final class DueWork implements ApplySubscriber {
     }
 
     boolean isEmpty() {
-        return dueTimes.isEmpty();
-    }
+        return dueTimes.isEmpty() && occupiedSlots.isEmpty(); }
 
     /** Returns the lowest prepare time of the intents in the group of {@code home}, or {@link Long#MAX_VALUE}. */
     public long getOldestPrepareTime(int home) {
         Key oldest = prepareTimes.ceiling(new Key(home, Long.MIN_VALUE, Digest.MIN));
-        return oldest != null && oldest.home() == home ? oldest.time() : Long.MAX_VALUE;
+        long oldestTime = oldest != null && oldest.home() == home ? oldest.time() : Long.MAX_VALUE;
+for (int slot = occupiedSlots.nextSetBit(0); slot >= 0; slot = occupiedSlots.nextSetBit(slot + 1)) {
+RecentWork recent = Objects.requireNonNull(slots[slot]);
+if (recent.home() == home && recent.work().hasIntent()) { oldestTime = Math.min(oldestTime, recent.work().getIntent().getPrepareTime()); }
+}
+return oldestTime;
     }
 
     @Override
@@ -98,34 +120,36 @@ public final class DueWork implements ApplySubscriber {
         }
     }
 
-    private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
-        replaceKey(dueTimes, createDueKey(digest, previous), createDueKey(digest, header));
-        replaceKey(prepareTimes, createPrepareKey(digest, previous), createPrepareKey(digest, header));
-    }
 
-    private static void replaceKey(NavigableSet<Key> keys, @Nullable Key previous, @Nullable Key next) {
-        if (previous != null && next != null && previous.compareTo(next) == 0) {
-            return;
-        }
-        if (previous != null) {
-            keys.remove(previous);
-        }
-        if (next != null) {
-            keys.add(next);
-        }
-    }
+private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
+int slot = (int) digest.low() & (SLOT_COUNT - 1);
+RecentWork occupant = slots[slot];
+Work previousWork = previous.getWork();
+if (occupant != null && occupant.digest().equals(digest)) {
+clearSlot(slot);
+} else if (previousWork != null) {
+updateTrees(digest, previous.getPlacement().getHome(), previousWork, NavigableSet::remove);
+}
+Work work = header.getWork();
+if (work != null && work.getDueTime() != 0) {
+evictSlot(slot);
+slots[slot] = new RecentWork(digest, header.getPlacement().getHome(), work);
+occupiedSlots.set(slot);
+}
+}
 
-    private static @Nullable Key createDueKey(Digest digest, HeaderView header) {
-        Work work = header.getWork();
-        return work == null || work.getDueTime() == 0
-                ? null
-                : new Key(header.getPlacement().getHome(), work.getDueTime(), digest);
-    }
+private void evictSlot(int slot) {
+RecentWork recent = slots[slot];
+if (recent != null) {
+updateTrees(recent.digest(), recent.home(), recent.work(), NavigableSet::add);
+clearSlot(slot);
+}
+}
 
-    private static @Nullable Key createPrepareKey(Digest digest, HeaderView header) {
-        Work work = header.getWork();
-        return work == null || !work.hasIntent()
-                ? null
-                : new Key(header.getPlacement().getHome(), work.getIntent().getPrepareTime(), digest);
-    }
+private void clearSlot(int slot) { slots[slot] = null; occupiedSlots.clear(slot); }
+
+private void updateTrees(Digest digest, int home, Work work, BiConsumer<NavigableSet<Key>, Key> update) {
+update.accept(dueTimes, new Key(home, work.getDueTime(), digest));
+if (work.hasIntent()) { update.accept(prepareTimes, new Key(home, work.getIntent().getPrepareTime(), digest)); }
+}
 }
