@@ -323,7 +323,8 @@ final class ShardRunner implements ShardInput {
         connections.tick(utilizationPercent);
         shard.setUtilization(utilizationPercent);
         meter.setSpinNanos(EventLoops.getSpinNanos());
-        EventLoops.setSpinning(spinPolicy.shouldSpin(nowNanos, shard.countOperations() - connections.getGatewayRequestCount()));
+        EventLoops.setSpinning(
+                spinPolicy.shouldSpin(nowNanos, shard.countOperations() - connections.getGatewayRequestCount()));
         shard.tick();
         hasTrustedReplica = shard.hasTrustedReplica();
 

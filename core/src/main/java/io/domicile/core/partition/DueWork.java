@@ -36,17 +36,17 @@ public final class DueWork implements ApplySubscriber {
 
     private static final int SLOT_COUNT = 512;
 
-/** {@code work} has a due time. */
-private record RecentWork(Digest digest, int home, Work work) {}
+    /** {@code work} has a due time. */
+    private record RecentWork(Digest digest, int home, Work work) {}
 
-/**
+    /**
      * A direct-mapped cache in front of the trees. Nearly all work ends within milliseconds, so it enters them only when it is due
      * or evicted. See {@code journal/transactions.md}.
      */
-private final @Nullable RecentWork[] slots = new RecentWork[SLOT_COUNT];
+    private final @Nullable RecentWork[] slots = new RecentWork[SLOT_COUNT];
 
-private final BitSet occupiedSlots = new BitSet(SLOT_COUNT);
-private final NavigableSet<Key> dueTimes = new TreeSet<>();
+    private final BitSet occupiedSlots = new BitSet(SLOT_COUNT);
+    private final NavigableSet<Key> dueTimes = new TreeSet<>();
     private final NavigableSet<Key> prepareTimes = new TreeSet<>();
 
     /** By home: the last result of {@link #pollDueCustomers}. */
@@ -65,10 +65,12 @@ private final NavigableSet<Key> dueTimes = new TreeSet<>();
      */
     public List<Digest> pollDueCustomers(int home, long time, int limit) {
         for (int slot = occupiedSlots.nextSetBit(0); slot >= 0; slot = occupiedSlots.nextSetBit(slot + 1)) {
-RecentWork recent = Objects.requireNonNull(slots[slot]);
-if (recent.home() == home && isDue(recent.work().getDueTime(), time)) { evictSlot(slot); }
-}
-List<Digest> digests = new ArrayList<>();
+            RecentWork recent = Objects.requireNonNull(slots[slot]);
+            if (recent.home() == home && isDue(recent.work().getDueTime(), time)) {
+                evictSlot(slot);
+            }
+        }
+        List<Digest> digests = new ArrayList<>();
         while (digests.size() < limit && !dueTimes.isEmpty()) {
             Key key = dueTimes.higher(Objects.requireNonNullElse(polledKeys[home], new Key(home, 0, Digest.MAX)));
             if (key != null && key.home() == home && !isDue(key.time(), time)) {
@@ -85,17 +87,20 @@ List<Digest> digests = new ArrayList<>();
     }
 
     boolean isEmpty() {
-        return dueTimes.isEmpty() && occupiedSlots.isEmpty(); }
+        return dueTimes.isEmpty() && occupiedSlots.isEmpty();
+    }
 
     /** Returns the lowest prepare time of the intents in the group of {@code home}, or {@link Long#MAX_VALUE}. */
     public long getOldestPrepareTime(int home) {
         Key oldest = prepareTimes.ceiling(new Key(home, Long.MIN_VALUE, Digest.MIN));
         long oldestTime = oldest != null && oldest.home() == home ? oldest.time() : Long.MAX_VALUE;
-for (int slot = occupiedSlots.nextSetBit(0); slot >= 0; slot = occupiedSlots.nextSetBit(slot + 1)) {
-RecentWork recent = Objects.requireNonNull(slots[slot]);
-if (recent.home() == home && recent.work().hasIntent()) { oldestTime = Math.min(oldestTime, recent.work().getIntent().getPrepareTime()); }
-}
-return oldestTime;
+        for (int slot = occupiedSlots.nextSetBit(0); slot >= 0; slot = occupiedSlots.nextSetBit(slot + 1)) {
+            RecentWork recent = Objects.requireNonNull(slots[slot]);
+            if (recent.home() == home && recent.work().hasIntent()) {
+                oldestTime = Math.min(oldestTime, recent.work().getIntent().getPrepareTime());
+            }
+        }
+        return oldestTime;
     }
 
     @Override
@@ -120,36 +125,40 @@ return oldestTime;
         }
     }
 
+    private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
+        int slot = (int) digest.low() & (SLOT_COUNT - 1);
+        RecentWork occupant = slots[slot];
+        Work previousWork = previous.getWork();
+        if (occupant != null && occupant.digest().equals(digest)) {
+            clearSlot(slot);
+        } else if (previousWork != null) {
+            updateTrees(digest, previous.getPlacement().getHome(), previousWork, NavigableSet::remove);
+        }
+        Work work = header.getWork();
+        if (work != null && work.getDueTime() != 0) {
+            evictSlot(slot);
+            slots[slot] = new RecentWork(digest, header.getPlacement().getHome(), work);
+            occupiedSlots.set(slot);
+        }
+    }
 
-private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
-int slot = (int) digest.low() & (SLOT_COUNT - 1);
-RecentWork occupant = slots[slot];
-Work previousWork = previous.getWork();
-if (occupant != null && occupant.digest().equals(digest)) {
-clearSlot(slot);
-} else if (previousWork != null) {
-updateTrees(digest, previous.getPlacement().getHome(), previousWork, NavigableSet::remove);
-}
-Work work = header.getWork();
-if (work != null && work.getDueTime() != 0) {
-evictSlot(slot);
-slots[slot] = new RecentWork(digest, header.getPlacement().getHome(), work);
-occupiedSlots.set(slot);
-}
-}
+    private void evictSlot(int slot) {
+        RecentWork recent = slots[slot];
+        if (recent != null) {
+            updateTrees(recent.digest(), recent.home(), recent.work(), NavigableSet::add);
+            clearSlot(slot);
+        }
+    }
 
-private void evictSlot(int slot) {
-RecentWork recent = slots[slot];
-if (recent != null) {
-updateTrees(recent.digest(), recent.home(), recent.work(), NavigableSet::add);
-clearSlot(slot);
-}
-}
+    private void clearSlot(int slot) {
+        slots[slot] = null;
+        occupiedSlots.clear(slot);
+    }
 
-private void clearSlot(int slot) { slots[slot] = null; occupiedSlots.clear(slot); }
-
-private void updateTrees(Digest digest, int home, Work work, BiConsumer<NavigableSet<Key>, Key> update) {
-update.accept(dueTimes, new Key(home, work.getDueTime(), digest));
-if (work.hasIntent()) { update.accept(prepareTimes, new Key(home, work.getIntent().getPrepareTime(), digest)); }
-}
+    private void updateTrees(Digest digest, int home, Work work, BiConsumer<NavigableSet<Key>, Key> update) {
+        update.accept(dueTimes, new Key(home, work.getDueTime(), digest));
+        if (work.hasIntent()) {
+            update.accept(prepareTimes, new Key(home, work.getIntent().getPrepareTime(), digest));
+        }
+    }
 }

@@ -127,14 +127,16 @@ public final class ControlExecutor {
             return false;
         }
         // A busy decider always has recent decisions, which their clients are completing.
-long medianTime = customer.getPartition().getHybridClock().getMedianTime();
-List<StoredDecision> overdueDecisions = result.getDecisionsList().stream()
-.filter(decision -> Math.abs(medianTime - decision.getDecisionTime()) >= Works.CLEANUP_DELAY_MICROS / 2).toList();
-responder.accept(Response.newBuilder().setControlResult(ControlResult.newBuilder().addAllDecisions(overdueDecisions)));
-return true;
-}
+        long medianTime = customer.getPartition().getHybridClock().getMedianTime();
+        List<StoredDecision> overdueDecisions = result.getDecisionsList().stream()
+                .filter(decision -> Math.abs(medianTime - decision.getDecisionTime()) >= Works.CLEANUP_DELAY_MICROS / 2)
+                .toList();
+        responder.accept(Response.newBuilder()
+                .setControlResult(ControlResult.newBuilder().addAllDecisions(overdueDecisions)));
+        return true;
+    }
 
-/** Adds the applied decisions of the oldest transactions to {@code result}, or returns false if it must be repeated. */
+    /** Adds the applied decisions of the oldest transactions to {@code result}, or returns false if it must be repeated. */
     private boolean scanDecisions(Digest digest, int limit, ControlResult.Builder result) {
         RecordStore.ScanStatus status = store.scanPrefix(digest.high(), digest.low(), decisionScan, stored -> {
             result.addDecisions(stored.getValue().parseMessage(StoredDecision.parser()).toBuilder()

@@ -32,7 +32,8 @@ class DueWorkModelTest {
             int home = random.nextInt(3);
             long time = random.nextLong(MAX_TIME);
             List<Digest> digestsWithWork = headers.keySet().stream()
-                    .filter(each -> headers.get(each).hasWork() && headers.get(each).getPlacement().getHome() == home)
+                    .filter(each -> headers.get(each).hasWork()
+                            && headers.get(each).getPlacement().getHome() == home)
                     .toList();
             assertThat(index.isEmpty()).isEqualTo(headers.values().stream().noneMatch(CustomerHeader::hasWork));
             assertThat(index.getOldestPrepareTime(home))

@@ -58,7 +58,7 @@ final class ClientSessions {
     private final FrameIntervalPolicy frameIntervalPolicy = new FrameIntervalPolicy(System.nanoTime());
     private boolean awaitsPoll;
     private long requestCount;
-private long gatewayRequestCount;
+    private long gatewayRequestCount;
     private long exhaustedSliceCount;
 
     /** The total time during which requests waited for a later slice. */
@@ -191,7 +191,7 @@ private long gatewayRequestCount;
             return;
         }
         gatewayRequestCount += user.role() == Role.NODE ? 1 : 0;
-boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
+        boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
         if (RequestAuditor.needsAudit(request, user)) {
             auditRequest(request.copyRequest(), user, responder);
             return;
@@ -214,9 +214,11 @@ boolean isSampled = requestCount++ % LATENCY_SAMPLE_INTERVAL == 0;
         shard.receiveRequest(request, user.role(), observer);
     }
 
-    long getGatewayRequestCount() { return gatewayRequestCount; }
+    long getGatewayRequestCount() {
+        return gatewayRequestCount;
+    }
 
-private void traceWrite(RequestView request, Role role, Responder responder) {
+    private void traceWrite(RequestView request, Role role, Responder responder) {
         WriteStageTimer stageTimer = metrics.getShardMeter(shardIndex).getWriteStageTimer();
         long startNanos = System.nanoTime();
         shard.receiveRequest(request, role, response -> {

@@ -87,9 +87,11 @@ public final class ShardConnections implements Network {
     }
 
     /** Returns how many requests the clients of nodes have sent, which are mainly calls of the HTTP API. */
-public long getGatewayRequestCount() { return clients.getGatewayRequestCount(); }
+    public long getGatewayRequestCount() {
+        return clients.getGatewayRequestCount();
+    }
 
-/** Writes everything that was sent since the last call, with one socket flush per connection. */
+    /** Writes everything that was sent since the last call, with one socket flush per connection. */
     public void flush() {
         peers.flush();
         clients.flush();
