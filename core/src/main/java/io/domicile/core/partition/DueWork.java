@@ -139,6 +139,8 @@ public final class DueWork implements ApplySubscriber {
             evictSlot(slot);
             slots[slot] = new RecentWork(digest, header.getPlacement().getHome(), work);
             occupiedSlots.set(slot);
+        } else if (work != null) {
+            updateTrees(digest, header.getPlacement().getHome(), work, NavigableSet::add);
         }
     }
 
@@ -156,7 +158,9 @@ public final class DueWork implements ApplySubscriber {
     }
 
     private void updateTrees(Digest digest, int home, Work work, BiConsumer<NavigableSet<Key>, Key> update) {
-        update.accept(dueTimes, new Key(home, work.getDueTime(), digest));
+        if (work.getDueTime() != 0) {
+            update.accept(dueTimes, new Key(home, work.getDueTime(), digest));
+        }
         if (work.hasIntent()) {
             update.accept(prepareTimes, new Key(home, work.getIntent().getPrepareTime(), digest));
         }
