@@ -36,7 +36,7 @@ applying 4.8 times.
 - The two indexes of open work took 11% of the shard's time. They now compare keys directly, copy no header, and have one tree per digest prefix. The profiles
   afterwards, which were of overloaded runs with more open work, showed 12 to 16%, so no gain is proven. The time goes to cache misses.
 - The first runs at 40,000/s fell to no goodput at all, which looked like a collapse by lock timeouts. It was the generator: it had one thread, which drives
-  about 20,000 transfers/s. It now counts a transfer as six requests. Overloaded nodes keep their goodput, because a client sends a transaction's later steps by its age.
+  about 20,000 transfers/s. It now counts a transfer as six requests.
 
 ## What the simulator found
 
@@ -54,7 +54,34 @@ applying 4.8 times.
 - The search after a recovery misses a surviving part that has moved abroad, and runs while customers are served.
 - A lazy forget, in the decider's next decide, would save the fourth entry. It needs open decisions outside the heap.
 
-## One run on an idle machine
+## The collapse under overload
 
-At `6cbd253e`, with the default shards, `transfers` at 40,000/s with a region loss was overloaded from its first window: a goodput of 20,402/s, 2,431,564 misses, and no violation.
-The cause is not profiled. On the same machine, a read in an HTTP batch of 128 cost 24.6 µs, and 57.5 µs in one of 16.
+At `6cbd253e`, on an idle machine with three shards per node, `transfers` at 40,000/s was overloaded from its first window: a goodput of 20,402/s, 2,431,564 misses,
+and no violation. We suspected hot payers, but the workload draws them uniformly, and it collapsed before the region loss.
+
+A run at 20,000/s on a busy machine showed the cause by stream: the merchant got 30 of 5,000 payments/s.
+
+- Once a shard refuses a request of a hot customer, each call for that customer needs a token, which its response returns. The check of the
+  decider's residence took one too, but is never sent. So a client started at most 100 transactions/s, and their decides queued behind further checks.
+- A transaction took its lock before it queued for its decider. After 500 ms the agent fenced it, so any longer queue commits almost nothing,
+  and costs an inquiry, an abort and a retry per payment.
+- The waiting purchases filled the generator's backlog, which then dropped transfers too.
+
+The earlier claim that overloaded nodes keep their goodput held only with one shard and no merchant, where prepares and decides share a queue.
+
+| Option | Judgement |
+|---|---|
+| A longer intent timeout | Not built. A dead client's locks would outlast the outage limit of 1.5 s, and a longer queue collapses all the same. |
+| The check waits in the link's queue, or hands its token to the decide | Not built. Each covers one kind of overload, and a drained queue would release all checks at once. |
+| One window per client | Not built. One unavailable partition or hot payer would fill it. |
+| A window per partition of deciders and per busy decider, driven by the latency of decides | Chosen. It needs no timer, because it admits in order of arrival. |
+
+With the window, a check without a token, and priority for steps that release locks, the same run served 16,232/s instead of 9,138, and the merchant 2,051 instead of 30.
+Each is one run, in which the shards waited for a core more than twice as long as they ran. The three changes were not timed apart.
+
+Two further changes come from a profile at 6,000/s with one shard:
+
+| Change | Cost before |
+|---|---|
+| A direct-mapped cache in front of the trees of due work | 3.6% of the shards' time, and 6% under overload |
+| The agent leaves decisions of the last 250 ms to their clients | A merchant always has open decisions, so the agent repeated up to 256 resolves per round. |
