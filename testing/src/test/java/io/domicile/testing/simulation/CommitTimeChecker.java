@@ -123,7 +123,7 @@ final class CommitTimeChecker {
     }
 
     /** Returns the fastest correct wall clock, plus the highest error that two regions have ever had. */
-    private long computeMaxMedianMillis(int jurisdiction) {
+    long computeMaxMedianMillis(int jurisdiction) {
         long[] errorMillisByRegion = new long[Topology.REGION_COUNT];
         long wallMillis = 0;
         for (Machine machine : machines) {

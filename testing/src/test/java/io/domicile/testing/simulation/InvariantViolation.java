@@ -26,6 +26,8 @@ final class InvariantViolation extends AssertionError {
         RESTORE,
         /** A quarantined customer is not served, does not move and keeps its records. No quarantine is needless. */
         QUARANTINE,
+        HOLD,
+        EXPIRY,
         LISTING,
         FEED,
         BACKUP,

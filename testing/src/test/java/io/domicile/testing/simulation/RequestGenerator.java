@@ -86,6 +86,10 @@ final class RequestGenerator {
                 .build();
     }
 
+    ByteString createUniqueValue() {
+        return ByteString.copyFromUtf8(Markers.createWriteMarker(customer.index(), writeNumbers.getAsInt()));
+    }
+
     /** Stops using the idempotency keys and versions of the calls so far. */
     void forgetCalls() {
         keyedRequests.forgetKeys();

@@ -40,9 +40,12 @@ final class Simulation {
     private static final double FEED_PROBABILITY = 0.25;
     private static final List<Integer> FEED_RETENTIONS_SECONDS = List.of(1, Limits.DEFAULT_FEED_RETENTION_SECONDS);
     private static final double PURGE_PROBABILITY = 0.2;
+    private static final double HOLD_PROBABILITY = 0.15;
+    private static final double EXPIRY_PROBABILITY = 0.15;
     private static final double TRANSFER_PROBABILITY = 0.5;
     private static final double RESTORE_PROBABILITY = 0.15;
     private static final int FEED_TIMEOUT_MILLIS = 60_000;
+    private static final int EXPIRY_TIMEOUT_MILLIS = 30_000;
     private static final int RESTORE_FAULT_MILLIS = 3_000;
     private static final int RESTORE_TIMEOUT_MILLIS = 60_000;
 
@@ -108,7 +111,14 @@ final class Simulation {
         }
         cluster.nodes.forEach(SimulatedNode::start);
         List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
+        // The checks of a recovery know neither holds nor deadlines.
+        Optional<HoldWorkload> holds = disasters.isEmpty() && Draws.drawChance(environment.createRandom("has holds"), HOLD_PROBABILITY)
+                ? Optional.of(new HoldWorkload(cluster, recorder)) : Optional.empty();
+        Optional<ExpiryWorkload> sessions = disasters.isEmpty() && Draws.drawChance(environment.createRandom("has sessions"), EXPIRY_PROBABILITY)
+                ? Optional.of(new ExpiryWorkload(cluster, recorder, workload)) : Optional.empty();
         workload.start();
+        holds.ifPresent(HoldWorkload::start);
+        sessions.ifPresent(ExpiryWorkload::start);
         faults.start();
         ListingChecker listing =
                 new ListingChecker(cluster, customers.getFirst().issuer());
@@ -120,12 +130,15 @@ final class Simulation {
 
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: all faults heal");
         workload.stop();
+        holds.ifPresent(HoldWorkload::stop);
+        sessions.ifPresent(ExpiryWorkload::stop);
         listing.stop();
         pauseConsumers(true);
         backups.healFaults();
         operators.forEach(MembershipOperator::stop);
         faults.healAll();
         liveness.awaitSettledCluster();
+        sessions.ifPresent(each -> liveness.waitUntilResolved(EXPIRY_TIMEOUT_MILLIS, each::findRemainingSession));
         disasters.forEach(
                 disaster -> liveness.waitUntilResolved(Disaster.SETTLE_TIMEOUT_MILLIS, disaster::findBrokenPromise));
         if (disasters.stream().anyMatch(Disaster::hasLostState)) {
@@ -166,7 +179,7 @@ final class Simulation {
                 Invariant.REPLICAS_AGREE,
                 () -> "the scrubber found " + mismatchCount + " mismatches between replicas");
         List<Violation> violations =
-                HistoryChecker.findViolations(cluster.monitor.selectIntactHistory(recorder.getHistory()));
+                HistoryChecker.findViolations(ExpiryWorkload.removeSessions(cluster.monitor.selectIntactHistory(recorder.getHistory())));
         require(
                 violations.isEmpty(),
                 Invariant.HISTORY,
@@ -175,6 +188,7 @@ final class Simulation {
         consumers.forEach(consumer -> awaitFeed(cluster, liveness, consumer));
         pauseConsumers(true);
         backups.runRestores(faults, liveness);
+        holds.ifPresent(HoldWorkload::checkPlacements);
     }
 
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
