@@ -267,13 +267,15 @@ final class PartitionFollower {
         progress = next.build();
     }
 
-    /** Every snapshot so far is complete. */
+    /** Every snapshot so far is complete. Both times fall if a recovery has discarded a history whose clocks were ahead. */
     private void advanceRestorePoint(PartitionProgress.Builder next) {
-        next.setRestorePoint(Math.max(next.getRestorePoint(), next.getResolvedTime()));
+        if (next.getResolvedTime() != 0) {
+            next.setRestorePoint(next.getResolvedTime());
+        }
         // Neither this clock nor those of the nodes can shorten the retention alone.
         long nowTime = Math.min(next.getRestorePoint(), TimeUnit.MILLISECONDS.toMicros(clock.getWallMillis()));
         next.setEarliestTime(Math.max(
-                next.getEarliestTime(),
+                Math.min(next.getEarliestTime(), next.getPosition().getFromTime()),
                 nowTime - TimeUnit.SECONDS.toMicros(settings.backup().retentionSeconds())));
     }
 

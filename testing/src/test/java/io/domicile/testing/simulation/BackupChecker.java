@@ -144,10 +144,10 @@ final class BackupChecker implements PlacementTracker.MoveListener {
         BackupReport report = agent.getShard(customer.digest()).createReport();
         long previousPoint = restorePoints.getOrDefault(customer.digest(), 0L);
         restorePoints.put(customer.digest(), report.getRestorePoint());
-        // A damaged state makes the agent start again.
+        // A damaged state makes the agent start again, and a recovery can discard the times of wrong clocks.
         requireBackup(
                 customer,
-                report.getRestorePoint() >= previousPoint || agent.device.corrupted,
+                report.getRestorePoint() >= previousPoint || agent.device.corrupted || history.hasLostChanges(),
                 "has lost a restore point");
         if (report.getRestorePoint() == 0
                 || report.getRestorePoint() < report.getEarliestTime()

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,6 +73,11 @@ class BackupTest {
                 "core.backup.PartitionFollower",
                 "&& endTime >= next.getCompleteTime()",
                 ""),
+        RESTORE_POINT_OF_DISCARDED_HISTORY(
+                BackupTest::followsRecoveryThatDiscardsTimesOfWrongClocks,
+                "core.backup.PartitionFollower",
+                "next.setRestorePoint(next.getResolvedTime());",
+                "next.setRestorePoint(Math.max(next.getRestorePoint(), next.getResolvedTime()));"),
         FORGOTTEN_ARRIVAL_KEPT(
                 BackupTest::moveAbroadWaitsForCopyOfForgottenArrival,
                 "core.backup.ForgottenCustomers",
@@ -378,6 +384,25 @@ class BackupTest {
             assertThat(listValues(readNewest(script, agent))).containsExactly("old");
             assertThat(listValues(agent.readCustomer(script.customer.digest(), time)))
                     .containsExactly("lost");
+        });
+    }
+
+    @Test
+    void followsRecoveryThatDiscardsTimesOfWrongClocks() {
+        runWithBackups(HOUR_SECONDS, (script, checkers) -> {
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, EU);
+            long stepMillis = TimeUnit.DAYS.toMillis(3);
+            script.cluster.listMachines(EU).forEach(machine -> machine.clock.stepWallClock(stepMillis));
+            script.runForMillis(3_000);
+            script.write(EU, "key", "lost");
+            awaitBackup(script, checkers.get(EU));
+            script.cluster.listMachines(EU).forEach(machine -> machine.clock.stepWallClock(-stepMillis));
+
+            LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
+            script.write(EU, "key", "new");
+
+            awaitBackup(script, checkers.get(EU));
+            assertThat(listValues(readNewest(script, checkers.get(EU).agent))).containsExactly("new");
         });
     }
 

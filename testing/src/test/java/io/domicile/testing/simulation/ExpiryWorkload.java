@@ -81,7 +81,8 @@ final class ExpiryWorkload {
                 if (recorder.getOutstandingCount() == 0
                         && deadlineMillis > listWallMillis(owner).getFirst() + 2 * MAX_LIFETIME_MILLIS) {
                     cluster.environment.addCount("sessions_deleted", 1);
-                    sendOperation(customer, createOperation(OperationType.OPERATION_TYPE_DELETE, record.getKey()), _ -> {});
+                    sendOperation(
+                            customer, createOperation(OperationType.OPERATION_TYPE_DELETE, record.getKey()), _ -> {});
                 }
                 return customer + " has a session with deadline " + deadlineMillis;
             }
@@ -108,14 +109,21 @@ final class ExpiryWorkload {
         Response.Builder response = call.response().toBuilder();
         response.getScanBuilder().clearRecords().addAllRecords(otherRecords);
         return new Call(
-                call.id(), call.client(), call.customerId(), call.invokeNanos(), call.completeNanos(), request.build(), response.build());
+                call.id(),
+                call.client(),
+                call.customerId(),
+                call.invokeNanos(),
+                call.completeNanos(),
+                request.build(),
+                response.build());
     }
 
     private void createSession() {
         Customer customer = drawElement(random, cluster.monitor.customers);
         putSession(
                 customer,
-                KEY_PREFIX.concat(ByteString.copyFromUtf8(sessionCount++ + Markers.createContentsMarker(customer.index()))));
+                KEY_PREFIX.concat(
+                        ByteString.copyFromUtf8(sessionCount++ + Markers.createContentsMarker(customer.index()))));
     }
 
     private void putSession(Customer customer, ByteString key) {
@@ -137,16 +145,23 @@ final class ExpiryWorkload {
     }
 
     private void readSession(Session session, boolean hasExpired) {
-        sendOperation(session.customer(), createOperation(OperationType.OPERATION_TYPE_GET, session.key()), response -> {
-            boolean isAbsent = response.hasTransaction()
-                    ? checkResult(session, hasExpired, response.getTransaction().getResults(0))
-                    : hasExpired;
-            if (drawChance(random, isAbsent ? 0.5 : 0.1)) {
-                scheduleStep(random.nextBoolean() ? this::createSession : () -> putSession(session.customer(), session.key()));
-            } else {
-                scheduleStep(() -> readSession(session, isAbsent));
-            }
-        });
+        sendOperation(
+                session.customer(), createOperation(OperationType.OPERATION_TYPE_GET, session.key()), response -> {
+                    boolean isAbsent = response.hasTransaction()
+                            ? checkResult(
+                                    session,
+                                    hasExpired,
+                                    response.getTransaction().getResults(0))
+                            : hasExpired;
+                    if (drawChance(random, isAbsent ? 0.5 : 0.1)) {
+                        scheduleStep(
+                                random.nextBoolean()
+                                        ? this::createSession
+                                        : () -> putSession(session.customer(), session.key()));
+                    } else {
+                        scheduleStep(() -> readSession(session, isAbsent));
+                    }
+                });
     }
 
     /** Returns whether the session is absent. */

@@ -71,7 +71,8 @@ final class HoldWorkload implements PlacementTracker.MoveListener {
             PlacementTracker tracker = cluster.monitor.getTracker(hold.customer());
             Placement placement = tracker.getLatestHeader(tracker.getOwner()).getPlacement();
             require(
-                    placement.getHasHolds() && (placement.getBlocksMove() || !hold.message().getBlocksMove()),
+                    placement.getHasHolds()
+                            && (placement.getBlocksMove() || !hold.message().getBlocksMove()),
                     Invariant.HOLD,
                     () -> "the placement of " + hold.customer() + " lacks an active hold");
         }
@@ -102,7 +103,10 @@ final class HoldWorkload implements PlacementTracker.MoveListener {
         makeCall(hold, hold.customer().createRequest().setRemoveHold(hold.message()), call -> {
             boolean isAbsent = call.hasFailure(FailureCode.FAILURE_CODE_RECORD_NOT_FOUND)
                     || call.hasFailure(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
-            require(!wasActive || !isAbsent, Invariant.HOLD, () -> "the removal of an active hold of " + hold.customer() + " finds none");
+            require(
+                    !wasActive || !isAbsent,
+                    Invariant.HOLD,
+                    () -> "the removal of an active hold of " + hold.customer() + " finds none");
             if (call.getOutcome() == Call.Outcome.SUCCEEDED) {
                 scheduleStep(() -> checkListing(hold, /* isExpected= */ false, this::addHold));
             } else {
@@ -118,15 +122,18 @@ final class HoldWorkload implements PlacementTracker.MoveListener {
                 require(
                         call.response().getHoldList().getHoldsList().contains(hold.message()) == isExpected,
                         Invariant.HOLD,
-                        () -> "the holds of " + hold.customer() + (isExpected ? " lack an active one" : " include a refused or removed one"));
+                        () -> "the holds of " + hold.customer()
+                                + (isExpected ? " lack an active one" : " include a refused or removed one"));
             }
             scheduleStep(nextStep);
         });
     }
 
     private void makeCall(Hold hold, Request.Builder request, Consumer<Call> callback) {
-        int jurisdiction = Math.max(0, cluster.monitor.getTracker(hold.customer()).getOwner());
-        recorder.makeCall(drawElement(random, cluster.listClients(jurisdiction)), hold.customer(), request.build(), callback);
+        int jurisdiction =
+                Math.max(0, cluster.monitor.getTracker(hold.customer()).getOwner());
+        recorder.makeCall(
+                drawElement(random, cluster.listClients(jurisdiction)), hold.customer(), request.build(), callback);
     }
 
     private void scheduleStep(Runnable step) {

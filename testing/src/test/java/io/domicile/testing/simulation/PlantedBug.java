@@ -305,10 +305,15 @@ enum PlantedBug {
             "false",
             Invariant.RESTORE),
     MOVE_DROPS_HOLDS("core.move.ChunkStager", ".setHasHolds(finalState.getHasHolds())", "", Invariant.HOLD),
-    HOLD_BLOCKS_NO_MOVE("core.request.HoldCommands", "isMove ? placement.getBlocksMove() :", "isMove ? false :", Invariant.HOLD),
+    HOLD_BLOCKS_NO_MOVE(
+            "core.request.HoldCommands", "isMove ? placement.getBlocksMove() :", "isMove ? false :", Invariant.HOLD),
     RECORD_EXPIRES_EARLY(
-            "core.request.TransactionEvaluator", "oldMillis : operation.getDeadlineMillis()", "oldMillis : Math.max(0, operation.getDeadlineMillis() - 3_000)", Invariant.EXPIRY),
-    MOVE_DROPS_FIRST_DEADLINE("core.move.Transfer", ".setFirstDeadlineMillis(header.getFirstDeadlineMillis())", "", Invariant.LIVENESS),
+            "core.request.TransactionEvaluator",
+            "oldMillis : operation.getDeadlineMillis()",
+            "oldMillis : Math.max(0, operation.getDeadlineMillis() - 3_000)",
+            Invariant.EXPIRY),
+    MOVE_DROPS_FIRST_DEADLINE(
+            "core.move.Transfer", ".setFirstDeadlineMillis(header.getFirstDeadlineMillis())", "", Invariant.LIVENESS),
     RETRY_APPLIED_TWICE(
             "core.request.Deduplicator",
             "createdAtMillis <= header.getLatestRequestMillis()",

@@ -112,10 +112,14 @@ final class Simulation {
         cluster.nodes.forEach(SimulatedNode::start);
         List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
         // The checks of a recovery know neither holds nor deadlines.
-        Optional<HoldWorkload> holds = disasters.isEmpty() && Draws.drawChance(environment.createRandom("has holds"), HOLD_PROBABILITY)
-                ? Optional.of(new HoldWorkload(cluster, recorder)) : Optional.empty();
-        Optional<ExpiryWorkload> sessions = disasters.isEmpty() && Draws.drawChance(environment.createRandom("has sessions"), EXPIRY_PROBABILITY)
-                ? Optional.of(new ExpiryWorkload(cluster, recorder, workload)) : Optional.empty();
+        Optional<HoldWorkload> holds =
+                disasters.isEmpty() && Draws.drawChance(environment.createRandom("has holds"), HOLD_PROBABILITY)
+                        ? Optional.of(new HoldWorkload(cluster, recorder))
+                        : Optional.empty();
+        Optional<ExpiryWorkload> sessions =
+                disasters.isEmpty() && Draws.drawChance(environment.createRandom("has sessions"), EXPIRY_PROBABILITY)
+                        ? Optional.of(new ExpiryWorkload(cluster, recorder, workload))
+                        : Optional.empty();
         workload.start();
         holds.ifPresent(HoldWorkload::start);
         sessions.ifPresent(ExpiryWorkload::start);
@@ -178,8 +182,8 @@ final class Simulation {
                 mismatchCount == 0,
                 Invariant.REPLICAS_AGREE,
                 () -> "the scrubber found " + mismatchCount + " mismatches between replicas");
-        List<Violation> violations =
-                HistoryChecker.findViolations(ExpiryWorkload.removeSessions(cluster.monitor.selectIntactHistory(recorder.getHistory())));
+        List<Violation> violations = HistoryChecker.findViolations(
+                ExpiryWorkload.removeSessions(cluster.monitor.selectIntactHistory(recorder.getHistory())));
         require(
                 violations.isEmpty(),
                 Invariant.HISTORY,
