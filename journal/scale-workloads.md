@@ -75,7 +75,7 @@ they are gone. We suspect the first touch of a huge page of the index. No run ha
 The timer counted all CPU time between two events as one step `sockets`. A spinning loop polls without a pause while few sockets are ready, so it showed a step of 10 ms from tick to tick, although
 it would have served any socket at once. That step now ends at each poll.
 
-One more run logged every step above 3 ms beside a profiler, at a load average of 200. Its longest step took 8.6 ms, and it had no long import. The changes have no measured gain of their own.
+One more run logged every step above 3 ms beside a profiler, at a load average of 200. Its longest step took 8.6 ms, and it had no long import. No change was measured alone.
 
 | Step | CPU time, ms | Cause, from its samples | Change |
 |---|---|---|---|
@@ -83,6 +83,11 @@ One more run logged every step above 3 ms beside a profiler, at a load average o
 | `flush`, `node event` | 8.6; 5.3 | The first removal of a replica loaded classes and linked lambdas. | The warm-up moves a replica. |
 | `peer frame` | 4.5 to 6 | The interpreter parsed a listing or a request for 8,192 copies. | None |
 | An import, in earlier runs | 40 to 50 | By reading: if the thread that populates the index was late, the loop populated a huge page itself. | The loop then takes ordinary pages, and that thread starts earlier. |
+
+| Run with these changes (`9827cb40`) | Longest steps of the measured time, in ms of CPU time | Result |
+|---|---|---|
+| At a load average of 55, with 0.2 cores of steal | 25 and 22, in two processes that ended them within 4 ms of each other; 17 | Failed. We infer that the machine stalled, which a guest counts as CPU time. The third step is unexplained. |
+| The same with the profiler | 6.1, and three more above 4.5. All were first calls in the new process. | A time limit ended it before its report. |
 
 ### A long outage
 
