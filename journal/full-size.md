@@ -8,6 +8,9 @@ returned, one survivor stalled requests for 14 s, and 7,281 were missed.
 One machine cannot answer it. Three replicas of 24 M customers take about 230 GB of disk, the generator's models 48 GB of memory, and the load about 60 cores.
 The smallest cluster that answers it has the twelve servers of 8 cores that the target names, and six generators of 8 cores, each with 4 M customers.
 
+If it holds: do all three jurisdictions hold at 2.4 M operations/s with 60 M customers and 55 moves/s? Only that run has erasures in the retained log of a full-size shard, and
+border links between many nodes. It needs the 36 servers that the target allows, so that none has more customers than in `eu` alone, and 15 generators.
+
 ## The run has not happened
 
 Separate machines are used only once all [scale workloads](../docs/benchmark.md#scale-workloads) pass on one. Four do not. So nothing of 0.4.0 is measured at

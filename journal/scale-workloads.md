@@ -88,6 +88,7 @@ One more run logged every step above 3 ms beside a profiler, at a load average o
 |---|---|---|
 | At a load average of 55, with 0.2 cores of steal | 25 and 22, in two processes that ended them within 4 ms of each other; 17 | Failed. We infer that the machine stalled, which a guest counts as CPU time. The third step is unexplained. |
 | The same with the profiler | 6.1, and three more above 4.5. All were first calls in the new process. | A time limit ended it before its report. |
+| `0a797cb9`, twice, on an otherwise idle machine beside a disk test | At most 7.5 | **Both passed.** Adding took 32 and 30 s, and draining 26 and 25 s. |
 
 ### A long outage
 
