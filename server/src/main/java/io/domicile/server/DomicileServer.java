@@ -201,6 +201,12 @@ public final class DomicileServer implements AutoCloseable {
         return server;
     }
 
+    /** Completes on a shard's loop once all shards have caught up, or have tried for 3 s. Optional work waits for it. */
+    public CompletableFuture<Void> getStartup() {
+        return CompletableFuture.allOf(
+                shards.stream().map(ShardRunner::getStartup).toArray(CompletableFuture<?>[]::new));
+    }
+
     /**
      * Waits until the node has stopped.
      *
@@ -316,7 +322,7 @@ public final class DomicileServer implements AutoCloseable {
         directory.markTrusted();
         timers.startPolling(listener.foundingConfirmation);
         if (shards.stream().mapToLong(ShardRunner::getInitialLogPosition).sum() >= MIN_LOGGED_RECORDS_FOR_WARM_UP) {
-            WarmUpThread.startWarmUp(running -> shards.forEach(shard -> shard.setWarmingUp(running)));
+            WarmUpThread.startWarmUp(getStartup(), running -> shards.forEach(shard -> shard.setWarmingUp(running)));
         } else {
             shards.getFirst().runWhenBusy(WarmUpThread::startProfiling);
         }

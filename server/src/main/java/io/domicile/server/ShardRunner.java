@@ -197,6 +197,11 @@ final class ShardRunner implements ShardInput {
         startupGate.admit(connection.getHello(), connection.getPeer().role(), activation);
     }
 
+    /** Completes on the loop when the shard first admits clients. */
+    CompletableFuture<Void> getStartup() {
+        return startupGate.getOpening();
+    }
+
     /** Runs {@code action} on the loop when the shard is first busy. */
     void runWhenBusy(Runnable action) {
         postEvent(() -> firstLoadAction = action);

@@ -5,6 +5,7 @@ import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -24,7 +25,7 @@ final class StartupGate {
     private final BooleanSupplier isCaughtUp;
     private final long startNanos;
     private final List<Runnable> waitingActivations = new ArrayList<>();
-    private boolean isOpen;
+    private final CompletableFuture<Void> opening = new CompletableFuture<>();
 
     StartupGate(LongSupplier nanoClock, BooleanSupplier isCaughtUp) {
         this.nanoClock = nanoClock;
@@ -38,16 +39,21 @@ final class StartupGate {
                 && hello.getPartitionCount() > 0
                 && role != Role.ADMIN
                 && role != Role.OPERATOR;
-        if (isOpen || !carriesTraffic || waitingActivations.size() >= MAX_WAITING_HANDSHAKES) {
+        if (opening.isDone() || !carriesTraffic || waitingActivations.size() >= MAX_WAITING_HANDSHAKES) {
             activation.run();
         } else {
             waitingActivations.add(activation);
         }
     }
 
+    /** Completes when the gate opens. Any thread may call it. */
+    CompletableFuture<Void> getOpening() {
+        return opening;
+    }
+
     void tick() {
-        if (!isOpen && (nanoClock.getAsLong() - startNanos >= MAX_DELAY_NANOS || isCaughtUp.getAsBoolean())) {
-            isOpen = true;
+        if (!opening.isDone() && (nanoClock.getAsLong() - startNanos >= MAX_DELAY_NANOS || isCaughtUp.getAsBoolean())) {
+            opening.complete(null);
             waitingActivations.forEach(Runnable::run);
             waitingActivations.clear();
         }

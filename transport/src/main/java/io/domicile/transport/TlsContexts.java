@@ -149,6 +149,9 @@ public final class TlsContexts {
             throws SSLException {
         return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .protocols(SslProtocols.TLS_v1_3)
+                // The store stays in memory. One of the default type would spend 0.1 s on deriving keys from its empty
+                // password.
+                .keyStoreType("JKS")
                 .trustManager(
                         authorities.values().stream().flatMap(List::stream).toList())
                 .build();

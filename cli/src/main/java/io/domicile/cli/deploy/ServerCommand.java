@@ -7,6 +7,7 @@ import io.domicile.storage.directory.StartupSync;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -32,12 +33,15 @@ public final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(configFile);
-        HeapSizer.startSizing(config.dataDirectory());
+        CompletableFuture<Void> startup = new CompletableFuture<>();
+        HeapSizer.startSizing(config.dataDirectory(), startup);
         VolumeCheck.requireErasableVolume(configFile);
         StartupSync.syncConfiguration(configFile, config.listInputFiles());
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);
         DomicileServer server = DomicileServer.start(config, restored);
         server.addShutdownHook();
+        CompletableFuture<Boolean> _ = server.getStartup().thenApply(startup::complete);
+        ClassArchive.startMaintenance(startup);
         server.awaitTermination();
         return ExitCode.OK;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sun.management.OperatingSystemMXBean;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.deploy.ClassArchive;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,22 +121,28 @@ record LocalSettings(
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readJavaOptions("jvm.options"));
         command.addAll(readJavaOptions("collector.options"));
-        if (userOptions.stream().noneMatch(option -> option.startsWith("-Xm"))) {
-            command.addAll(listHeapOptions());
-        }
+        command.addAll(listHeapOptions(userOptions));
         // Without it, each JVM sizes its compiler and collector threads for the whole CPU set.
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cpuCount, nodeCount)));
         command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+        if (arguments[0].equals("server")) {
+            command.addAll(ClassArchive.listJavaOptions());
+        }
         command.addAll(userOptions);
         command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
         command.addAll(List.of(arguments));
         return command;
     }
 
-    /** A node grows its heap in the background, so a small initial one shortens its start. */
-    private List<String> listHeapOptions() {
+    /** A node grows its heap in the background, so a small initial one shortens its start. The JVM's default is up to 1/64 of the memory. */
+    private List<String> listHeapOptions(List<String> userOptions) {
+        String initialOption = "-Xms" + INITIAL_HEAP_MIB + "m";
+        if (userOptions.stream().anyMatch(option -> option.startsWith("-Xm"))) {
+            // The user's options follow, so they can override it.
+            return List.of(initialOption);
+        }
         long maxMib = Math.clamp(memoryMib * HEAP_PERCENT / 100 / options.getNodeCount(), MIN_HEAP_MIB, MAX_HEAP_MIB);
-        return List.of("-Xms" + INITIAL_HEAP_MIB + "m", "-Xmx" + maxMib + "m");
+        return List.of(initialOption, "-Xmx" + maxMib + "m");
     }
 
     private static List<String> readJavaOptions(String resourceName) {

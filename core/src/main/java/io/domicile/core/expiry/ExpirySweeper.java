@@ -73,6 +73,8 @@ public final class ExpirySweeper {
         this.router = router;
         expirer = new RecordExpirer(customers.getStore(), counters);
         task = scheduler.createTask(WorkClass.EXPIRY, this::runStep);
+        // The first pass over a large index would compete with the rest of the start.
+        nextPassMillis = clock.getNowMillis() + computePauseMillis();
     }
 
     public void tick() {
@@ -107,9 +109,12 @@ public final class ExpirySweeper {
             return !Deadlines.hasPassed(cleanupMillis, wallMillis) || dueDigests.add(digest);
         });
         dueDigests.forEach(digest -> router.dispatch(new Cleanup(digest)));
-        nextPassMillis = clock.getRecentMillis()
-                + Math.max(MIN_PAUSE_MILLIS, customers.getStore().getCustomerCount() / CUSTOMERS_PER_PAUSE_MILLI);
+        nextPassMillis = clock.getRecentMillis() + Math.max(MIN_PAUSE_MILLIS, computePauseMillis());
         return cursor != null;
+    }
+
+    private long computePauseMillis() {
+        return customers.getStore().getCustomerCount() / CUSTOMERS_PER_PAUSE_MILLI;
     }
 
     /** The visit of one customer, at its leader. The next pass repeats an unfinished one. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -42,7 +43,9 @@ public final class HeapSizer {
     private static final double MAX_HEAP_FRACTION = 0.8;
 
     private static final long MIN_INITIAL_BYTES = 256 << 20;
-    private static final long MAX_INITIAL_BYTES = 4L << 30;
+
+    /** Holds a typical log during its replay. Less costs a start more in collections, and more in page faults. */
+    private static final long MAX_INITIAL_BYTES = 640 << 20;
 
     /** The collector gives a large array new memory even above the soft limit. This much of that is ready for it. */
     private static final long SPARE_BYTES = 32 << 20;
@@ -71,17 +74,17 @@ public final class HeapSizer {
         long initialBytes = readOption("InitialHeapSize");
         maxBytes = Math.min(readOption(SOFT_LIMIT_OPTION), Math.max(initialBytes, (long)
                 ((double) runtime.maxMemory() * MAX_HEAP_FRACTION)));
-        softLimitBytes = Math.min(
-                maxBytes, Math.max(initialBytes, Math.clamp(2 * dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES)));
+        softLimitBytes =
+                Math.min(maxBytes, Math.max(initialBytes, Math.clamp(dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES)));
     }
 
     /**
      * Starts the sizing for the rest of the process's life. It does nothing with another collector than ZGC.
      *
-     * <p>The heap at once gets twice the size of the files in {@code dataDirectory}, up to 4 GiB. The recovery needs memory,
-     * and that of the previous process is cheap to touch until a hypervisor has reclaimed it.
+     * <p>The heap at once gets the size of the files in {@code dataDirectory}, up to 640 MiB. Until {@code startup} completes, it
+     * grows only with its live objects: more would take the CPU time of the recovery.
      */
-    public static void startSizing(Path dataDirectory) throws IOException {
+    public static void startSizing(Path dataDirectory, Future<?> startup) throws IOException {
         HeapFile.openFile()
                 .ifPresent(file -> Thread.ofPlatform()
                         .name("heap")
@@ -89,7 +92,7 @@ public final class HeapSizer {
                         .start(() -> new HeapSizer(
                                         file,
                                         sumFileBytes(dataDirectory.resolve(".").toFile()))
-                                .runSizing()));
+                                .runSizing(startup)));
     }
 
     static long computeTargetBytes(long liveBytes, double allocatedBytesPerSecond) {
@@ -132,18 +135,27 @@ public final class HeapSizer {
                 .sum();
     }
 
-    private void runSizing() {
+    private void runSizing(Future<?> startup) {
         finishInitialCollections();
         while (true) {
             file.populatePrefix(Math.max(softLimitBytes, runtime.totalMemory() + SPARE_BYTES));
             LockSupport.parkNanos(INTERVAL.toNanos());
             sampleAllocation();
+            allocatedBytesPerSecond = startup.isDone() ? allocatedBytesPerSecond : 0;
             long targetBytes = computeTargetBytes(estimateLiveBytes(), allocatedBytesPerSecond);
             if (targetBytes > softLimitBytes) {
-                long limitBytes = Math.min((long) ((double) targetBytes * GROWTH_FACTOR), maxBytes);
-                file.populatePrefix(limitBytes);
-                setSoftLimit(limitBytes);
+                growHeap((long) ((double) targetBytes * GROWTH_FACTOR));
             }
+        }
+    }
+
+    /** The collector may use each step as soon as it has its pages. */
+    private void growHeap(long limitBytes) {
+        long endBytes = Math.min(limitBytes, maxBytes);
+        while (softLimitBytes < endBytes) {
+            long stepEndBytes = Math.min(softLimitBytes + MIN_FREE_BYTES, endBytes);
+            file.populatePrefix(stepEndBytes);
+            setSoftLimit(stepEndBytes);
         }
     }
 

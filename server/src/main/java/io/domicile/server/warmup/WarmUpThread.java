@@ -36,12 +36,16 @@ public final class WarmUpThread {
 
     private WarmUpThread() {}
 
-    /** Starts the warm-up of a process that is about to take its groups back. */
-    public static void startWarmUp(Consumer<Boolean> warmingUpListener) {
+    /**
+     * Starts the warm-up of a process that is about to take its groups back. It waits for {@code startup}, since the first
+     * elections and the log's entries need the cores and the compilers more.
+     */
+    public static void startWarmUp(CompletableFuture<?> startup, Consumer<Boolean> warmingUpListener) {
         if (hasSpareResources()) {
             warmingUpListener.accept(true);
             Thread.ofPlatform().name(THREAD_NAME).daemon().start(() -> {
                 try {
+                    startup.join();
                     WarmUpThread thread = new WarmUpThread();
                     thread.runUntilCompiled(Integer.MAX_VALUE);
                     thread.monitorCompilers(warmingUpListener);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,7 @@ class HeapSizerTest {
             new SplittableRandom(1).nextBytes(live);
             int hashCode = Arrays.hashCode(live);
             System.gc();
-            HeapSizer.startSizing(Path.of("absent"));
+            HeapSizer.startSizing(Path.of("absent"), CompletableFuture.allOf());
             while (readHeapFileBytes() < HeapSizer.computeTargetBytes(LIVE_BYTES, 0)) {
                 Thread.sleep(10);
             }

@@ -47,11 +47,19 @@ final class FooterReadAhead {
             return null;
         }
         startRead(takenBytes);
+        Footer footer = awaitResult(reads.remove());
+        takenBytes = footer.bytes;
+        return footer;
+    }
+
+    /** Throws the task's own exception. */
+    static <T> T awaitResult(CompletableFuture<T> task) {
         try {
-            Footer footer = reads.remove().join();
-            takenBytes = footer.bytes;
-            return footer;
+            return task.join();
         } catch (CompletionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }

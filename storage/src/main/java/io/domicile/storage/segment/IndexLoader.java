@@ -2,11 +2,13 @@ package io.domicile.storage.segment;
 
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.storage.segment.file.DamageMarker;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.SegmentLog;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.DescriptorView;
 import io.domicile.storage.segment.format.FooterEntry;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.Segment;
@@ -17,14 +19,20 @@ import io.domicile.storage.segment.index.PlacementDecoder;
 import io.domicile.storage.segment.job.Storage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the entries of footers to the index, newest first. So the first descriptor of a customer is its state, and precedes its
- * extents. It loads only the few customers that are removed, damaged or await an erasure, since a load would double the time of an open.
+ * extents. It loads only the few customers that have a rare property or await an erasure, since a load would triple the time of an open.
  */
 final class IndexLoader {
     private static final int PREFETCH_COUNT = 128;
+
+    /** About the entries of that many small customers. */
+    private static final int PREFETCH_BYTES = 24 << 10;
+
+    private static final int LINE_BYTES = 64;
 
     private final StoreRecovery.Result store;
     private final Storage storage;
@@ -38,8 +46,19 @@ final class IndexLoader {
     private final ProtoReader headerReader = new ProtoReader();
     private final LongArrayList prefetchedDigestHighs = new LongArrayList();
 
+    private final DescriptorView descriptorView = new DescriptorView();
+
+    /** By length: the reused arrays for the extents of {@link #descriptorView}. */
+    private final long[][] extentArrays = IntStream.rangeClosed(0, CustomerIndex.MAX_UNLOADED_EXTENTS)
+            .mapToObj(long[]::new)
+            .toArray(long[][]::new);
+
     /** The live extents of the last descriptor, whose entries usually follow it. */
     private long[] lastExtents = Runs.EMPTY;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchBytes}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     IndexLoader(StoreRecovery.Result store, DamageMarker damageMarker, long purgedSegmentId) {
         this.store = store;
@@ -76,6 +95,7 @@ final class IndexLoader {
 
     /** Prefetches the customers of a batch of intact entries, and returns the offset of its end. */
     private int prefetchEntries(FooterReadAhead.Footer footer, int startOffset) {
+        prefetchBytes(footer.bytes(), startOffset, Math.min(startOffset + PREFETCH_BYTES, footer.intactEndOffset()));
         prefetchedDigestHighs.clear();
         int offset = startOffset;
         while (offset < footer.intactEndOffset() && prefetchedDigestHighs.size() < PREFETCH_COUNT) {
@@ -87,6 +107,15 @@ final class IndexLoader {
         }
         index.prefetchEntries(prefetchedDigestHighs);
         return offset;
+    }
+
+    /** Another core has read the footer. Following the entries' lengths would wait for one cache miss after another. */
+    private void prefetchBytes(byte[] bytes, int fromOffset, int toOffset) {
+        int sum = 0;
+        for (int offset = fromOffset; offset < toOffset; offset += LINE_BYTES) {
+            sum += bytes[offset];
+        }
+        prefetchSink = sum;
     }
 
     private int loadEntries(FooterReadAhead.Footer footer, int startOffset, int endOffset) {
@@ -109,12 +138,41 @@ final class IndexLoader {
                     && !index.tryAddSavedExtent(digestHigh, digestLow, address)) {
                 loadExtent(index.findOrAdd(digestHigh, digestLow), address);
             }
-        } else if (!index.hasDescriptor(digestHigh, digestLow)) {
-            loadDescriptor(
-                    segment,
-                    Descriptor.decode(entry),
-                    Address.pack(false, segment.slot, fileOffset, entry.getLengthBytes()));
+            return;
         }
+        long address = Address.pack(false, segment.slot, fileOffset, entry.getLengthBytes());
+        if (index.hasEntry(digestHigh, digestLow)
+                ? !index.hasDescriptor(digestHigh, digestLow)
+                : !tryAddOrdinaryCustomer(segment, entry, address)) {
+            loadDescriptor(segment, Descriptor.decode(entry), address);
+        }
+    }
+
+    /** Writes the index entry of a new customer. Returns false, without a change, if the customer must be loaded. */
+    private boolean tryAddOrdinaryCustomer(Segment segment, FooterEntry entry, long address) {
+        lastExtents = Runs.EMPTY;
+        Slice encodedHeader = descriptorView.wrap(entry).findEncodedHeader();
+        if (encodedHeader == null
+                || descriptorView.isDamaged()
+                || !index.canStoreExtents(descriptorView.getExtentCount())) {
+            return false;
+        }
+        long[] extents = descriptorView.readExtents(extentArrays[descriptorView.getExtentCount()]);
+        long shadowedBytes = Customer.roundShadowedBytes(descriptorView.getShadowedBytes());
+        if (!hasAllSegments(extents, segment)) {
+            return false;
+        }
+        header.clear().mergeFields(headerReader.wrap(encodedHeader), placementDecoder);
+        int attributes = store.headerCache().findSharedAttributes(header);
+        if (attributes < 0) {
+            return false;
+        }
+        index.addSavedCustomer(
+                entry.getDigestHigh(), entry.getDigestLow(), address, descriptorView, extents, header, attributes);
+        segment.countDescriptor(address, 1);
+        countExtents(extents, shadowedBytes);
+        store.mergeCandidates().considerCustomer(entry.getDigestHigh(), entry.getDigestLow(), extents, shadowedBytes);
+        return true;
     }
 
     private void loadExtent(Customer customer, long address) {
@@ -137,42 +195,38 @@ final class IndexLoader {
 
     private void loadDescriptor(Segment segment, Descriptor descriptor, long address) {
         segment.countDescriptor(address, 1);
-        long digestHigh = descriptor.digest().high();
-        long digestLow = descriptor.digest().low();
-        boolean hasAllSegments = hasAllSegments(descriptor.extents(), segment);
-        boolean isOrdinary = descriptor.encodedHeader() != null && hasAllSegments && !descriptor.damaged();
-        Customer draft = isOrdinary ? index.createDraft(digestHigh, digestLow, descriptor.extents().length) : null;
-        Customer customer = draft != null ? draft : index.findOrAdd(digestHigh, digestLow);
+        Customer customer =
+                index.findOrAdd(descriptor.digest().high(), descriptor.digest().low());
         customer.descriptor = address;
         customer.setEverRemoved(descriptor.everRemoved());
         if (descriptor.encodedHeader() == null) {
             return;
         }
         header.clear().mergeFields(headerReader.wrap(descriptor.encodedHeader()), placementDecoder);
-        if (hasAllSegments) {
+        if (hasAllSegments(descriptor.extents(), segment)) {
             loadExtents(customer, descriptor);
         } else {
             dropRecords(customer);
         }
-        if (draft != null) {
-            store.headerCache().addSavedCustomer(draft, header);
-        } else {
-            store.headerCache().putHeader(customer, header);
-        }
+        store.headerCache().putHeader(customer, header);
         store.mergeCandidates().considerCustomer(customer);
     }
 
     private void loadExtents(Customer customer, Descriptor descriptor) {
-        lastExtents = descriptor.extents();
-        customer.extents = lastExtents;
+        customer.extents = descriptor.extents();
         customer.setShadowedBytes(descriptor.shadowedBytes());
-        log.addShadowedBytes(customer.getShadowedBytes());
         customer.setDeltaFloorSequence(descriptor.deltaFloorSequence());
-        for (long extent : customer.extents) {
-            Objects.requireNonNull(findSegment(extent)).countExtent(extent, 1);
-        }
+        countExtents(customer.extents, customer.getShadowedBytes());
         if (descriptor.damaged()) {
             store.damage().setDamaged(customer, descriptor.mayLackChanges());
+        }
+    }
+
+    private void countExtents(long[] extents, long shadowedBytes) {
+        lastExtents = extents;
+        log.addShadowedBytes(shadowedBytes);
+        for (long extent : extents) {
+            Objects.requireNonNull(findSegment(extent)).countExtent(extent, 1);
         }
     }
 

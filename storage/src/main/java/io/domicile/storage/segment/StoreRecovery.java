@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -112,9 +113,15 @@ final class StoreRecovery {
                 new DeletionRetention());
         StoreRecovery recovery = new StoreRecovery(storage, damageMarker);
         recovery.openSegments(disk, slots);
-        recovery.rebuildIndex(isCopy, manifest.purgedSegmentId(), executor);
-        // The device has written the zeros meanwhile.
-        slots.forEach(slot -> files.confirmZeros(slot, 0, files.getFile(slot).getSizeBytes()));
+        CompletableFuture<Void> clearing = CompletableFuture.runAsync(() -> files.clearFiles(slots), executor);
+        try {
+            if (!clearing.isCompletedExceptionally()) {
+                recovery.rebuildIndex(isCopy, manifest.purgedSegmentId(), executor);
+            }
+        } finally {
+            // A failed open closes the files.
+            FooterReadAhead.awaitResult(clearing);
+        }
         space.setCustomerCount(index.getEntryCount());
         // The number of customers decides how many of the unlisted files stay as spares.
         slots.forEach(slot -> files.releaseFile(slot, settings.segmentBytes()));
@@ -123,7 +130,7 @@ final class StoreRecovery {
         return recovery.result;
     }
 
-    /** Removes the slots of the listed segments from {@code unlistedSlots}, and starts to zero the files of the others. */
+    /** Removes the slots of the listed segments from {@code unlistedSlots}, and opens the files of all. */
     private void openSegments(Disk disk, NavigableSet<Integer> unlistedSlots) {
         for (Segment segment : List.copyOf(log.getSegments())) {
             if (unlistedSlots.contains(segment.slot) && getFileSize(disk, segment.slot) >= segment.sizeBytes) {
@@ -137,9 +144,7 @@ final class StoreRecovery {
         if (!log.lacksManifestCopy()) {
             log.commit();
         }
-        for (int slot : unlistedSlots) {
-            files.writeZeros(slot, 0, files.openFile(slot, null).getSizeBytes());
-        }
+        unlistedSlots.forEach(slot -> files.openFile(slot, null));
     }
 
     private static long getFileSize(Disk disk, int slot) {

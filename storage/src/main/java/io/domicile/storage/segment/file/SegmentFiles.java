@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -367,13 +368,20 @@ public final class SegmentFiles implements AutoCloseable {
      */
     public void clearRange(int slot, long fromOffset, long toOffset) {
         writeZeros(slot, fromOffset, toOffset - fromOffset);
-        confirmZeros(slot, fromOffset, toOffset);
-    }
-
-    /** Completes {@link #clearRange} for a range that {@link #writeZeros} has covered. */
-    public void confirmZeros(int slot, long fromOffset, long toOffset) {
         syncFile(slot);
         verifyZeros(slot, fromOffset, toOffset);
+    }
+
+    /** Does the same as {@link #clearRange} for whole files. Any thread may call it, if no other uses those files. */
+    public void clearFiles(Collection<Integer> slots) {
+        for (int slot : slots) {
+            getFile(slot).writeZeros(0, getHandle(slot).sizeBytes);
+            getFile(slot).startWriteback();
+        }
+        for (int slot : slots) {
+            getFile(slot).sync();
+            verifyZeros(slot, 0, getHandle(slot).sizeBytes);
+        }
     }
 
     /** Throws unless the range is zero on the device. */

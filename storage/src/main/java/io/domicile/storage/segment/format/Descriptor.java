@@ -34,50 +34,29 @@ public record Descriptor(
         boolean everRemoved,
         boolean damaged,
         boolean mayLackChanges) {
-    private static final int EXTENT_COUNT_OFFSET = 8;
-    private static final int HEADER_LENGTH_OFFSET = 12;
-    private static final int FLAGS_OFFSET = 16;
-    private static final int DELTA_FLOOR_OFFSET = 20;
-    private static final int FIXED_BODY_BYTES = 28;
+    static final int FIXED_BODY_BYTES = 28;
 
     /** The length for a customer that was removed. */
     public static final int REMOVAL_BYTES = Address.alignUp(FooterEntry.HEADER_BYTES + FIXED_BODY_BYTES);
 
-    private static final int EVER_REMOVED = 1;
-    private static final int DAMAGED = 2;
-    private static final int HAS_DELTA_FLOOR = 4;
-    private static final int HAS_ALL_CHANGES = 8;
-    private static final int NO_HEADER = -1;
+    static final int EVER_REMOVED = 1;
+    static final int DAMAGED = 2;
+    static final int HAS_DELTA_FLOOR = 4;
+    static final int HAS_ALL_CHANGES = 8;
+    static final int NO_HEADER = -1;
 
     public static Descriptor decode(FooterEntry entry) {
-        byte[] bytes = entry.getArray();
-        int offset = entry.getOffset() + FooterEntry.HEADER_BYTES;
-        long shadowedBytes = Bytes.getLong(bytes, offset);
-        int extentCount = Bytes.getInt(bytes, offset + EXTENT_COUNT_OFFSET);
-        int headerBytes = Bytes.getInt(bytes, offset + HEADER_LENGTH_OFFSET);
-        int flags = Bytes.getInt(bytes, offset + FLAGS_OFFSET);
-        long deltaFloorSequence =
-                (flags & HAS_DELTA_FLOOR) != 0 ? Bytes.getLong(bytes, offset + DELTA_FLOOR_OFFSET) : 0;
-        offset += (flags & HAS_DELTA_FLOOR) != 0 ? FIXED_BODY_BYTES : DELTA_FLOOR_OFFSET;
-        long[] extents = extentCount == 0 ? Runs.EMPTY : new long[extentCount];
-        for (int index = 0; index < extentCount; index++, offset += Long.BYTES) {
-            extents[index] = Bytes.getLong(bytes, offset);
-        }
-        Slice encodedHeader = headerBytes == NO_HEADER ? null : new Slice().wrap(bytes, offset, headerBytes);
-        if ((flags & HAS_DELTA_FLOOR) == 0 && encodedHeader != null) {
-            deltaFloorSequence =
-                    encodedHeader.parseMessage(CustomerHeader.parser()).getSequence();
-        }
+        DescriptorView view = new DescriptorView().wrap(entry);
         return new Descriptor(
                 entry.getDigest(),
                 entry.getGeneration(),
-                encodedHeader,
-                extents,
-                shadowedBytes,
-                deltaFloorSequence,
-                (flags & EVER_REMOVED) != 0,
-                (flags & DAMAGED) != 0,
-                (flags & (DAMAGED | HAS_ALL_CHANGES)) == DAMAGED);
+                view.findEncodedHeader(),
+                view.readExtents(view.getExtentCount() == 0 ? Runs.EMPTY : new long[view.getExtentCount()]),
+                view.getShadowedBytes(),
+                view.getDeltaFloorSequence(),
+                view.wasEverRemoved(),
+                view.isDamaged(),
+                view.mayLackChanges());
     }
 
     public @Nullable CustomerHeader header() {

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Customer {
     public static final int MAX_PREFIX_TAG = 63;
 
-    /** The {@link #entry} of a result of {@link CustomerIndex#createDraft}. It lies in the padding of a page. */
-    static final int DRAFT_ENTRY = -1;
-
     private static final int PRESENT = 1;
     private static final int DAMAGED = 1 << 1;
     private static final int EVER_REMOVED = 1 << 2;
@@ -201,14 +198,28 @@ public final class Customer {
         shadowedBytes = (float) byteCount;
     }
 
+    /** Returns what {@link #getShadowedBytes} would. */
+    public static long roundShadowedBytes(long byteCount) {
+        return (long) (float) byteCount;
+    }
+
     /** Returns that of the newest descriptor. Above 2^24 it is rounded up, which can only refuse a delta. */
     public long getDeltaFloorSequence() {
         return (long) roundedFloorSequence;
     }
 
     public void setDeltaFloorSequence(long floorSequence) {
+        roundedFloorSequence = roundFloorSequence(floorSequence);
+    }
+
+    static float roundFloorSequence(long floorSequence) {
         float nearest = (float) floorSequence;
-        roundedFloorSequence = (long) nearest < floorSequence ? Math.nextUp(nearest) : nearest;
+        return (long) nearest < floorSequence ? Math.nextUp(nearest) : nearest;
+    }
+
+    /** Returns the {@link #flags} of a present customer that has not changed since the open. */
+    static int computeSavedFlags(boolean wasEverRemoved) {
+        return PRESENT | (wasEverRemoved ? EVER_REMOVED : 0);
     }
 
     private void setBits(int mask, int bits) {

@@ -5,6 +5,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.RecordStore.IndexEntry;
 import io.domicile.storage.disk.WorkQueue;
 import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.DescriptorView;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.domicile.storage.segment.table.DigestTable;
 import io.domicile.storage.segment.table.Entries;
@@ -35,7 +36,7 @@ public final class CustomerIndex implements AutoCloseable {
     private static final int UNLOAD_DIVISOR = 8;
 
     /** A customer with more stays loaded, since each load would copy them. That takes about 10 bytes per extent. */
-    private static final int MAX_UNLOADED_EXTENTS = 64;
+    public static final int MAX_UNLOADED_EXTENTS = 64;
 
     private static final int PREFETCH_COUNT = 64;
 
@@ -124,14 +125,31 @@ public final class CustomerIndex implements AutoCloseable {
                 && (entries.isLoaded(entry) ? getLoaded(entry).descriptor != Address.NONE : codec.hasDescriptor(entry));
     }
 
+    public boolean hasEntry(long digestHigh, long digestLow) {
+        return table.findEntry(digestHigh, digestLow) != Entries.NONE;
+    }
+
+    /** Returns whether a customer with so many extents can be unloaded. */
+    public boolean canStoreExtents(int extentCount) {
+        return extentCount <= MAX_UNLOADED_EXTENTS
+                && EntryCodec.computeMaxPayloadBytes(extentCount) <= entries.getMaxPayloadBytes();
+    }
+
     /**
-     * Returns an object for {@link HeaderCache#addSavedCustomer} that is not in the index, or null if the digest has an entry, or the
-     * customer would stay loaded.
+     * Adds a visible customer that has no entry, without loading it.
+     *
+     * @param attributes a result of {@link HeaderCache#findSharedAttributes}
      */
-    public @Nullable Customer createDraft(long digestHigh, long digestLow, int extentCount) {
-        return table.findEntry(digestHigh, digestLow) == Entries.NONE && canStoreExtents(extentCount)
-                ? new Customer(digestHigh, digestLow, Customer.DRAFT_ENTRY)
-                : null;
+    public void addSavedCustomer(
+            long digestHigh,
+            long digestLow,
+            long descriptorAddress,
+            DescriptorView descriptor,
+            long[] extents,
+            HeaderView header,
+            int attributes) {
+        int payloadBytes = codec.prepareEntry(descriptorAddress, descriptor, header, attributes);
+        codec.writePreparedEntry(table.addVisibleEntry(digestHigh, digestLow, payloadBytes), extents);
     }
 
     /** Notes an extent as dead unless it is live. Returns false, without a change, if the caller must load the customer for that. */
@@ -283,20 +301,6 @@ public final class CustomerIndex implements AutoCloseable {
         customer.generation = header.getGeneration();
         customer.sequence = header.getSequence();
         codec.writeHeader(customer, header);
-    }
-
-    /** Adds a visible customer that is not loaded. Afterwards {@code draft} can only be read. */
-    void addDraft(Customer draft, HeaderView header) {
-        draft.setPresent(true);
-        int entry = table.addEntry(draft.digestHigh, draft.digestLow, codec.prepareEntry(draft, header));
-        codec.writePreparedEntry(entry, draft);
-        table.showEntry(entry);
-        draft.entry = Entries.NONE;
-    }
-
-    private boolean canStoreExtents(int extentCount) {
-        return extentCount <= MAX_UNLOADED_EXTENTS
-                && EntryCodec.computeMaxPayloadBytes(extentCount) <= entries.getMaxPayloadBytes();
     }
 
     /** Makes a customer present and visible. {@link #takeRemoval} would return false for it. */

@@ -5,6 +5,7 @@ import static com.google.protobuf.CodedOutputStream.encodeZigZag64;
 
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.storage.segment.format.Address;
+import io.domicile.storage.segment.format.DescriptorView;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.ChangeRing;
 import io.domicile.storage.segment.table.Entries;
@@ -96,7 +97,7 @@ final class EntryCodec {
 
     /** Writes the numbers of {@code header}, and the attributes of a loaded customer. */
     void writeHeader(Customer customer, HeaderView header) {
-        int lengths = encodeHeader(customer, header);
+        int lengths = encodeHeader(header, customer.attributes);
         int payloadBytes = FIELDS_OFFSET + PackedFields.sumLengths(lengths);
         if (payloadBytes > entries.getPayloadCapacity(customer.entry)) {
             customer.entry = entries.resizeEntry(customer.entry, payloadBytes);
@@ -115,20 +116,28 @@ final class EntryCodec {
         return FIELDS_OFFSET + Long.BYTES * (2 * PackedFields.FIELD_COUNT + SUFFIX_COUNT + extentCount);
     }
 
-    /** Encodes a customer without dead extents for {@link #writePreparedEntry}, and returns the size of its payload. */
-    int prepareEntry(Customer customer, HeaderView header) {
-        preparedHeaderLengths = encodeHeader(customer, header);
-        preparedStateLengths = encodeState(customer);
+    /** Encodes a saved customer for {@link #writePreparedEntry}, and returns the size of its payload. */
+    int prepareEntry(long descriptorAddress, DescriptorView descriptor, HeaderView header, int attributes) {
+        preparedHeaderLengths = encodeHeader(header, attributes);
+        stateFields[FLAGS] = Customer.computeSavedFlags(descriptor.wasEverRemoved());
+        stateFields[DESCRIPTOR] = Long.rotateLeft(descriptorAddress, DESCRIPTOR_ROTATION);
+        stateFields[EXTENT_COUNT] = descriptor.getExtentCount();
+        stateFields[DEAD_EXTENT_COUNT] = 0;
+        stateFields[CACHE_ENTRIES] = 0;
+        stateFields[LAST_CHANGE_POSITION] = 0;
+        stateFields[SHADOWED_BYTES] = Customer.roundShadowedBytes(descriptor.getShadowedBytes());
+        stateFields[DELTA_FLOOR] = (long) Customer.roundFloorSequence(descriptor.getDeltaFloorSequence());
+        preparedStateLengths = PackedFields.computeLengths(stateFields);
         return FIELDS_OFFSET
                 + PackedFields.sumLengths(preparedHeaderLengths)
                 + PackedFields.sumLengths(preparedStateLengths)
-                + Long.BYTES * customer.extents.length;
+                + Long.BYTES * descriptor.getExtentCount();
     }
 
-    void writePreparedEntry(int entry, Customer customer) {
+    void writePreparedEntry(int entry, long[] extents) {
         long address = entries.getPayloadAddress(entry);
         writeEncodedHeader(address, preparedHeaderLengths);
-        writeState(address, preparedStateLengths, customer);
+        writeState(address, preparedStateLengths, extents, Runs.EMPTY);
     }
 
     /**
@@ -222,7 +231,11 @@ final class EntryCodec {
         }
         lastPayloadBytes = (int) payloadBytes;
         entries.setLoaded(customer.entry, false);
-        writeState(entries.getPayloadAddress(entries.resizeEntry(customer.entry, lastPayloadBytes)), lengths, customer);
+        writeState(
+                entries.getPayloadAddress(entries.resizeEntry(customer.entry, lastPayloadBytes)),
+                lengths,
+                customer.extents,
+                customer.deadExtents);
         return true;
     }
 
@@ -235,10 +248,10 @@ final class EntryCodec {
     }
 
     /** Fills {@link #fields}, and returns their lengths. */
-    private int encodeHeader(Customer customer, HeaderView header) {
+    private int encodeHeader(HeaderView header, int attributes) {
         fields[SEQUENCE] = header.getSequence();
         fields[GENERATION_AND_ATTRIBUTES] =
-                ((long) header.getGeneration() << Integer.SIZE) | Integer.toUnsignedLong(customer.attributes);
+                ((long) header.getGeneration() << Integer.SIZE) | Integer.toUnsignedLong(attributes);
         fields[VERSION] = header.getVersion();
         fields[WATERMARK] = header.getWatermarkMillis();
         fields[LATEST_REQUEST] = header.getLatestRequestMillis();
@@ -267,13 +280,13 @@ final class EntryCodec {
     }
 
     /** Writes {@link #stateFields} and the extents behind the header of the payload at {@code address}. */
-    private void writeState(long address, int lengths, Customer customer) {
+    private void writeState(long address, int lengths, long[] extents, long[] deadExtents) {
         long stateAddress = getStateAddress(address);
         long extentsAddress = stateAddress + PackedFields.sumLengths(lengths);
         memory.putInt(address + STATE_LENGTHS_OFFSET, lengths);
         PackedFields.writeFields(memory, stateAddress, lengths, stateFields);
-        writeExtents(extentsAddress, customer.extents);
-        writeExtents(extentsAddress + (long) Long.BYTES * customer.extents.length, customer.deadExtents);
+        writeExtents(extentsAddress, extents);
+        writeExtents(extentsAddress + (long) Long.BYTES * extents.length, deadExtents);
     }
 
     private long readHeaderField(long address, int index) {

@@ -115,17 +115,26 @@ public final class HeaderCache {
         index.writeHeader(customer, header);
     }
 
-    /** Adds a result of {@link CustomerIndex#createDraft} to the index. */
-    public void addSavedCustomer(Customer draft, HeaderView header) {
-        putAttributes(draft, header);
-        index.addDraft(draft, header);
+    /** Returns the attributes of a header that needs no object of its own in the heap, or else -1. */
+    public int findSharedAttributes(HeaderView header) {
+        Placement placement = header.getPlacement();
+        if (header.hasUnfinishedMoves() || header.getWork() != null || Quarantine.isQuarantined(placement)) {
+            return -1;
+        } else if (!header.hasPlacement()) {
+            return encodePlacement(placement, PlacementCache.NO_ID);
+        }
+        int placementId = placements.findSharedId(placement);
+        return placementId == PlacementCache.NO_ID ? -1 : encodePlacement(placement, placementId);
+    }
+
+    private static int encodePlacement(Placement placement, int placementId) {
+        return (HeaderView.isResident(placement) ? RESIDENT : 0) | (placementId << PLACEMENT_SHIFT);
     }
 
     private void putAttributes(Customer customer, HeaderView header) {
         customer.attributes = putUnfinishedMoves(customer, header.hasUnfinishedMoves())
                 | putWork(customer, header.getWork())
-                | (HeaderView.isResident(header.getPlacement()) ? RESIDENT : 0)
-                | (putPlacement(customer, header) << PLACEMENT_SHIFT);
+                | encodePlacement(header.getPlacement(), putPlacement(customer, header));
     }
 
     /** Returns false if the placement was evicted. */

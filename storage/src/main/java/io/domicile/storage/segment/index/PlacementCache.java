@@ -54,9 +54,14 @@ final class PlacementCache {
                 : null;
     }
 
+    /** Returns the id of a placement that customers share, or else {@link #NO_ID}. */
+    int findSharedId(Placement placement) {
+        return isShareable(placement) ? findRecentSharedId(placement) : NO_ID;
+    }
+
     /** Returns the placement's id. The customer has no other placement here. */
     int addPlacement(Digest owner, Placement placement) {
-        int sharedId = isShareable(placement) ? findRecentSharedId(placement) : NO_ID;
+        int sharedId = findSharedId(placement);
         if (sharedId != NO_ID) {
             return sharedId;
         }

@@ -30,13 +30,20 @@ public final class MergeCandidates {
     }
 
     public void considerCustomer(Customer customer) {
-        if (!needsMerge(customer)) {
+        if (!customer.isDamaged()) {
+            considerCustomer(customer.digestHigh, customer.digestLow, customer.extents, customer.getShadowedBytes());
+        }
+    }
+
+    /** The customer is not damaged. */
+    public void considerCustomer(long digestHigh, long digestLow, long[] extents, long shadowedBytes) {
+        if (extents.length < 2 || !needsMerge(extents, shadowedBytes)) {
             return;
         }
         // Half of the queue is reserved for the customers that are too large for a checkpoint to merge.
-        boolean isLarge = Runs.sumBytes(customer.extents) > settings.extentBytes();
+        boolean isLarge = Runs.sumBytes(extents) > settings.extentBytes();
         if (digests.size() < (long) CAPACITY_STEPS * settings.stepCustomers() / (isLarge ? 1 : 2)) {
-            digests.add(customer.getDigest());
+            digests.add(new Digest(digestHigh, digestLow));
         } else {
             needsScan = true;
         }

@@ -118,19 +118,30 @@ public final class DigestTable {
 
     /** Adds an invisible entry with an undefined payload, for a digest that has none. No entry moves. */
     public int addEntry(long digestHigh, long digestLow, int payloadBytes) {
+        return insertEntry(digestHigh, digestLow, payloadBytes, false);
+    }
+
+    /** Like {@link #addEntry} and {@link #showEntry}. */
+    public int addVisibleEntry(long digestHigh, long digestLow, int payloadBytes) {
+        return insertEntry(digestHigh, digestLow, payloadBytes, true);
+    }
+
+    private int insertEntry(long digestHigh, long digestLow, int payloadBytes, boolean isVisible) {
         flagRemovedEntries(digestHigh);
-        if (directory.findBucket(digestHigh) == Directory.NO_ADDRESS) {
+        long bucket = directory.findBucket(digestHigh);
+        if (bucket == Directory.NO_ADDRESS) {
             // Digests are uniform, so a partition that arrives will be as dense as the others.
             directory.splitEmptyPrefix(digestHigh, getTypicalDepth());
+            bucket = directory.findOrAddBucket(digestHigh);
         }
-        int entry = entries.allocateEntry(digestHigh, digestLow, payloadBytes);
-        long link = findLink(directory.findOrAddBucket(digestHigh), digestHigh, digestLow);
+        int entry = entries.allocateEntry(digestHigh, digestLow, payloadBytes, isVisible ? VISIBLE : 0);
+        long link = findLink(bucket, digestHigh, digestLow);
         memory.putInt(entries.getLinkAddress(entry), memory.getInt(link));
         memory.putInt(link, entry);
-        directory.addToCounts(digestHigh, 1, 0);
         entryCount++;
-        boolean isOverloaded = directory.getEntryCount(digestHigh) > directory.getBucketCount()
-                || measureChain(digestHigh) > MAX_CHAIN_LENGTH;
+        visibleCount += isVisible ? 1 : 0;
+        boolean isOverloaded = directory.addToCounts(digestHigh, 1, isVisible ? 1 : 0) > directory.getBucketCount()
+                || measureChain(bucket) > MAX_CHAIN_LENGTH;
         if (isOverloaded && directory.canSplitPrefix(digestHigh, entryCount)) {
             splitNode(digestHigh);
         }
@@ -221,9 +232,9 @@ public final class DigestTable {
         return bucket == Directory.NO_ADDRESS ? NONE : memory.getInt(bucket);
     }
 
-    private int measureChain(long digestHigh) {
+    private int measureChain(long bucket) {
         int length = 0;
-        for (int entry = getFirstEntry(digestHigh); entry != NONE; entry = entries.getNext(entry)) {
+        for (int entry = memory.getInt(bucket); entry != NONE; entry = entries.getNext(entry)) {
             length++;
         }
         return length;

@@ -118,10 +118,12 @@ final class Directory {
         return visibleCounts[getSlotIndex(getFirstHigh(digestHigh))];
     }
 
-    void addToCounts(long digestHigh, int entryDelta, int visibleDelta) {
+    /** Returns the new number of entries. */
+    int addToCounts(long digestHigh, int entryDelta, int visibleDelta) {
         int slotIndex = getSlotIndex(getFirstHigh(digestHigh));
         entryCounts[slotIndex] += entryDelta;
         visibleCounts[slotIndex] += visibleDelta;
+        return entryCounts[slotIndex];
     }
 
     /** Frees an existing node. Every address may change. */

@@ -114,15 +114,15 @@ public final class Entries {
         return entry;
     }
 
-    /** Returns an entry without flags, whose link and payload are undefined. */
-    int allocateEntry(long digestHigh, long digestLow, int payloadBytes) {
+    /** Returns an entry whose link and payload are undefined. */
+    int allocateEntry(long digestHigh, long digestLow, int payloadBytes, int flags) {
         int sizeClass = selectSizeClass(payloadBytes);
         int entry = pools.get(sizeClass).allocateBlock();
         long address = memory.getAddress(entry);
         memory.putLong(address, digestHigh);
         memory.putLong(address + DIGEST_LOW_OFFSET, digestLow);
         memory.putByte(address + SIZE_CLASS_OFFSET, sizeClass);
-        memory.putByte(address + FLAGS_OFFSET, 0);
+        memory.putByte(address + FLAGS_OFFSET, flags);
         return entry;
     }
 
@@ -152,6 +152,14 @@ public final class Entries {
     }
 
     private int selectSizeClass(int payloadBytes) {
+        int exactClass = (PAYLOAD_OFFSET + payloadBytes - 1) / ALIGNMENT_BYTES;
+        return exactClass < Math.min(pools.size(), MAX_EXACT_BYTES / ALIGNMENT_BYTES)
+                ? exactClass
+                : searchSizeClass(payloadBytes);
+    }
+
+    /** Adds the missing classes up to the result. */
+    private int searchSizeClass(int payloadBytes) {
         int entryBytes = PAYLOAD_OFFSET + Objects.checkIndex(payloadBytes, getMaxPayloadBytes() + 1);
         while (pools.isEmpty() || pools.getLast().getBlockBytes() < entryBytes) {
             int lastBytes = pools.isEmpty() ? 0 : pools.getLast().getBlockBytes();
