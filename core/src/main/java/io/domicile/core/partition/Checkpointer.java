@@ -296,7 +296,9 @@ public final class Checkpointer {
             return !partitions.hasBacklog() || countUnappliedBytes() <= smallCopyBytes || !log.hasCapacity();
         }
         long unappliedBytes = countUnappliedBytes();
-        replaying = unappliedBytes > smallCopyBytes;
+        // A short log would otherwise be copied whole, ahead of the first commits.
+        replaying = unappliedBytes
+                > Math.clamp(computeMaxReplayBytes() / SMALL_COPY_DIVISOR, MIN_SMALL_COPY_BYTES, smallCopyBytes);
         boolean fitsMemory = unappliedBytes <= MAX_COPIED_CHECKPOINTS * SMALL_COPY_DIVISOR * smallCopyBytes;
         return !replaying || !log.hasCapacity() || (fitsMemory && isLargeCopyDue(unappliedBytes));
     }

@@ -6,6 +6,7 @@ import io.domicile.storage.disk.UncheckedMemory;
 import io.domicile.storage.disk.WorkQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     static final int ALIGNMENT_BYTES = 8;
 
     private static final int FRAMES_PER_SLAB = 32;
+
+    /** An open populates this many slabs ahead, because some page faults take longer than it needs to fill one. */
+    private static final int MAX_NEXT_SLABS = 8;
 
     /** An access through it throws. */
     private static final long INVALID_ADDRESS = Long.MIN_VALUE;
@@ -44,7 +48,7 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     /** Until {@link #endPopulation}. */
     private @Nullable Executor populationExecutor;
 
-    private @Nullable CompletableFuture<Allocation> nextSlab;
+    private final ArrayDeque<CompletableFuture<Allocation>> nextSlabs = new ArrayDeque<>();
 
     /** {@code pageBytes} is a power of two. */
     public PageMemory(int pageBytes) {
@@ -64,7 +68,7 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
 
     public void endPopulation() {
         populationExecutor = null;
-        if (nextSlab != null) {
+        while (!nextSlabs.isEmpty()) {
             slabs.add(takeNextSlab());
             freeUnusedSlabs();
         }
@@ -155,10 +159,11 @@ public final class PageMemory extends UncheckedMemory implements AutoCloseable {
     }
 
     private Allocation takeNextSlab() {
-        Allocation slab = nextSlab != null ? nextSlab.join() : allocateSlab();
-        nextSlab = populationExecutor != null && !slabs.isEmpty()
-                ? CompletableFuture.supplyAsync(this::allocateSlab, populationExecutor)
-                : null;
+        Allocation slab =
+                nextSlabs.isEmpty() ? allocateSlab() : nextSlabs.remove().join();
+        while (populationExecutor != null && nextSlabs.size() < Math.min(slabs.size(), MAX_NEXT_SLABS)) {
+            nextSlabs.add(CompletableFuture.supplyAsync(this::allocateSlab, populationExecutor));
+        }
         return slab;
     }
 
