@@ -5,6 +5,58 @@ extended the fault harness, and ran it. Another such model repeated the check af
 [bugs.md](bugs.md). Unless stated, each run had an 8-core virtual machine with 32 GiB, except those of e181db5, which had
 8 cores of a shared 32-core one.
 
+## The check of 0.4.0 under load
+
+A model that wrote none of the code listed the promises of the manual, recorded calls of the Java client under faults, and checked the record.
+Its labels are model-labelled. The recorder and the checker are not in the repository. [Earlier checks of 0.4.0](checks-of-0.4.0.md) had 500 calls/s.
+
+### Method
+
+| Part | What ran |
+|---|---|
+| Cluster | Two jurisdictions of three nodes with one shard each, and a backup agent in `eu`, on eight CPUs of a shared machine. The settings are those of `init`, with emulated delays and a limit on each heap. Each process has its own network namespace. |
+| Disks | ext4 on a loop device with a volatile write cache. A power cut freezes the device, kills the process, and drops or tears the unflushed writes. |
+| Load | 6,000 requests/s per shard of `eu` are offered in an open loop, with at most 8,000 open calls. Of 16,000 customers, 320 get 30% of them. 20% are writes, 2% payments across two to five customers, and the rest reads, scans and reads across customers. Values have up to 300 KB. |
+| Beside it | Each second, 5 moves, 7 re-homes, a purge, and an erasure after a hold and an expiry. One in eight moves gets an abort. There is a feed consumer in each jurisdiction, a listing every 20 s and a restore point every 30 s. |
+| History | Each write increments a counter, and unkeyed ones also insert a record. Every result, read, feed event and backup export must equal the replayed state in bytes and versions. The graph of all calls must be acyclic and agree with real time. |
+| Byte search | One whole device every 1.5 s, for a marker that is in every id, value and idempotency key. At the end, it must find each customer on every disk of its jurisdiction. `audit`, `backup verify` and `receipt verify` follow. |
+| Planted violations | After each run, the checker changes the record in 35 ways, at least one for each check in the table below. |
+
+| Promise | Violations that the checker reports |
+|---|---|
+| P1 | A lost write, or a changed record that nobody wrote to, also after power cuts of all three regions with one disk wiped or one node absent |
+| P2, P4, purges, drains | A marker on a device outside the allowed set, after `done` or `aborted`, or on a drained node; an answer from the wrong jurisdiction |
+| P3, transactions across customers | A stale or premature read, a cycle, a partial transaction, a failed condition that no state justifies |
+| P5 | A write that was acknowledged while two regions were down |
+| At most once, definite errors, versions, idempotency keys | An effect that is repeated, unreported or refused; a repeated version; a repeat with another result |
+| Feed | A gap, a duplicate, a wrong value, an event behind a resolved time, a cut through a transaction, a final copy that differs |
+| Backups | An export that is no state of the history, lacks an acknowledged write, differs from the feed's cut, or splits a transaction |
+| Listing, expiry, holds | A missing or repeated resident; a record that expires early, or is read 50 ms late; an erasure under a hold |
+| Planned changes, liveness | Any failed request; a call or a move that is open 120 s after the load |
+
+### Results
+
+| Commit | Faults | Answers; seconds; those at 5,000/s per shard or more | Result |
+|---|---|---|---|
+| `0a797cb9` | 17 kinds | 7.6 M; 851; 170 | No wrong answer, lost write or foreign copy. **Hot customers stayed unavailable.** |
+
+**Payments across customers collapsed on the 32 hottest customers, and did not recover.** They got about 25 payments/s per group of 16. Callers repeated
+each `outcome_unknown` with its key, as the manual says, and about 7,000 such calls stayed open. Writes of those customers took 18 s on average, and others' 27 ms.
+The checker also reported one lost write, one partial transaction and two wrong feed copies. These were false: the calls were still open during the final scans, which returned
+the state just before them. The recorder now ends all retries first.
+
+### Not covered
+
+| Subject | Gap |
+|---|---|
+| P2 | The traffic is encrypted and was not read. Only the fault harness sees it. |
+| P6, takeover times, size | The run has 16,000 homes, and its machine is too busy for a time limit. |
+| Layout | Several shards per node, three jurisdictions, `wal_directory` and reserved CPUs |
+| Interfaces | HTTP under this load; roles; `import` and `export` under this load |
+| Faults | Wrong clocks, full or damaged disks, slow links, `region recover`, `region replace` and `node remove --dead` under this load |
+| Feed and backups | A reader or an agent that is away for longer than the retention; `backup restore` and `backup seed` under this load |
+| Upgrade | The previous release is this one without feature level 1, as in `RollingUpgradeIT`. No real pair of releases exists yet. |
+
 ## The check after the shared log, deltas and streams
 
 A model that had written none of the code checked three commits. **It found no wrong answer, lost write or foreign copy, and
