@@ -18,6 +18,17 @@ of those runs were needless.
 
 A bug that no seed reveals costs 3,000 seeds, so the search names it every 200.
 
+## The cost of a seed
+
+A seed has about 230,000 events. Its profile is flat: no method of the product or of a checker has more than 1.5%, and interface dispatch has about 5%.
+One thread ran seeds 1 to 24 three times, once per option, on a busy machine. The table has the CPU time of the third pass.
+
+| Option | Result |
+|---|---|
+| Before | 2.5 s per seed. The first pass took 5.8 s, so a campaign should stay in one JVM. |
+| Transparent huge pages | 2.0 s, with the same event hashes. `bin/simulate` uses them. |
+| Each log record parsed once for all checkers, instead of three times | Parsing had 5% of the profile. The gain was not measured. |
+
 ## Parallel forks
 
 | Option | Result |
