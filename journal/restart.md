@@ -14,7 +14,7 @@ figure is one run. The store had 1.8 GB, nearly all of it live, and the log 133 
 | The compilers | 5.3 |
 | The main thread and the preloader, until the files are opened | 3.1 |
 
-## Changes
+## First changes
 
 | Change | Its own gain |
 |---|---|
@@ -27,23 +27,47 @@ figure is one run. The store had 1.8 GB, nearly all of it live, and the log 133 
 The limit of the log applies only to large shards. With uniform writes to 2 M customers, a log of 250,000 records saves 6% of the store's writes and one of
 1 M saves 21% (calculated). A `bank` shard of 200,000 customers would lose far more.
 
+After these, `scale-restart` had leaders after 12.2 s on an idle AMD machine, with three nodes and their generator on 6 + 2 cores.
+
+## Second changes
+
+The same Intel machine, with three nodes on six cores of their own, and a load of 50 to 220 on the other 26. There `scale-restart` took 25.4 s before.
+Each figure is one or two runs, and equal runs differ by 20%.
+
+| Change | Its own gain |
+|---|---|
+| `local start` always passes `-Xms32m`. With only `-Xmx2g`, the JVM had chosen an initial heap of 2 GiB, which the heap's thread touched at once. A start now gets at most 640 MiB, in place of twice its files, and the recovery's allocations do not grow the heap. | The heap's thread: 2.0 to 7.0 s before, 0.5 to 0.6 s after |
+| A class data sharing archive, which a node's first start creates from the list of its classes | Main thread 2.3 to 1.3 s of user time; the preloader 0.8 to 0.3 s. Creating it takes 15 CPU seconds at the lowest priority, and 76 MB. |
+| An open writes an ordinary customer's entry from a view of its descriptor, without objects, and with one search of the directory. | A program that only opens the store: 4.6 to 3.9 s on its thread |
+| Another thread clears and verifies the spare segments | 0.4 s leave the shard's thread, by its profile |
+| The footer's bytes are prefetched before their entries are followed | 0.15 s, by the profile |
+| Eight slabs of the index are populated ahead, by pooled threads | The shard's thread had waited for 0.3 s, and started threads for 0.15 s. Not measured again. |
+| TLS keys go through a JKS store in memory. Netty's default, PKCS#12, ran PBKDF2 for each context. | 0.15 s of the main thread, by the profile. Every client gains it too. |
+| The first expiry pass waits as long as later ones, and the warm-up until the node serves | 0.4 s and 0.2 s before the first commits, by the profile |
+| A short log is not copied whole at the first tick | The longest tick fell from 330 to 160 ms |
+| A shard with 2 M customers keeps 80,000 records in its log, not 250,000 | From the election until caught up: about 2.8 to 0.7 s. With uniform writes to 2 M customers, the log now saves 2% of the store's writes, not 6% (calculated). Skewed writes lose more; that is not measured. |
+
 ## Result
 
-On an idle AMD machine, with three nodes and their generator on 6 + 2 cores, `scale-restart` had leaders after **12.2 s, which misses the minimum.** The files were opened after
-4.7 s, the nodes listened after 10.4 s, and the first election followed 0.4 s later. A single node beside two running ones opened its files after 3.0 s, and listened after 6.8 s. Each is one run.
-A start still takes about 16 CPU seconds on the Intel machine, so two cores cannot do it in 6 s.
+RESULT
 
 ## Not built
 
 | Option | Numbers | Why not |
 |---|---|---|
-| A class data sharing archive for nodes | Main thread 2.2 to 1.3 s; files opened after 1.7 instead of 2.7 s. The archive has 73 MB, and takes 12 s to create. | It needs a training run for each build and JDK. A node that creates it at its first start would do so beside its first load. **It is the largest gain that remains.** |
-| A stored index | At most 3 s, by the profile | Entries hold applied headers, not saved ones, and the cleaner moves their extents. The copy would be fuzzy, cost 80 B per customer each time, and still need the newer footers. An open would also no longer find damaged footers. |
-| Applying saved commits before the election | At most the 0.5 s between listening and the election | All nodes listen at about the same time. |
-| Decoding headers on the reading threads | 0.6 s, by the profile | On two cores the compilers use that time. |
+| JDK 25's AOT cache, with method profiles | Main thread 1.5 s against 1.3 s with the archive; the compilers 7.7 against 7.2 s | No gain with ZGC. It also needs a training process that exits normally. |
+| An archive made by the build | | It is valid for one build of the JDK only. So the first start after an upgrade has no archive. |
+| Three to five times higher compilation thresholds | The compilers: 5.5 to 4.1 s | They would stay for the life of the process, and rare steps of the loop would be interpreted for longer. |
+| Opening the store beside the rest of the start | At most the 2 s until the files are opened | The compilers use the second core then, and two threads that initialize the same classes can deadlock. |
+| A stored index | At most 2.5 s, by the profile | Entries hold applied headers, not saved ones, and the cleaner moves their extents. The copy would be fuzzy, cost 80 B per customer each time, and still need the newer footers. An open would also no longer find damaged footers. |
+| Decoding and packing headers on the reading threads | Up to 0.9 s, by the profile | Not tried. The second core is idle during most of the index's construction, so **it is the largest gain that remains.** |
 
 ## Wrong guesses
 
+- That the heap's initial size came from `HeapSizer` alone. Lowering it changed nothing until the collector's log showed no collection below 1.9 GB.
+- That 256 MiB suffice for a start. The replayed log took 300 MiB, and 24 collections cost 1.3 to 2.3 s.
+- That `MemorySegment` accesses or the small inlining limits slow the index. `Unsafe` gained 3%, and the JVM's default limits nothing.
+- That `%p` in a JVM option is the process id. It is `pid` and the id, so the first version never found its class list.
 - That loading customers was most of an open. Without it the profile was flat, at 1.2 µs per customer.
 - That verifying each batch just before loading it would save cache misses. It took 6.6 against 5.9 s.
 - That the heap's growth is cheap. Its thread took 0.5 s right after the previous process had ended, and up to 7 s when the host had reclaimed those pages.

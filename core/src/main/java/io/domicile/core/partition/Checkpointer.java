@@ -71,11 +71,11 @@ public final class Checkpointer {
 
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
 
-    /** A start replays and applies this many records in about 2 s. */
-    private static final int MAX_REPLAYED_RECORD_COUNT = 250_000;
+    /** A start replays and applies this many records in about 1 s, with two cores and before its code is compiled. */
+    private static final int MAX_REPLAYED_RECORD_COUNT = 80_000;
 
     /** With fewer customers, a longer log saves many writes of the store, since it has several changes of each. */
-    private static final int MIN_CUSTOMER_COUNT_FOR_SHORT_LOG = 8 * MAX_REPLAYED_RECORD_COUNT;
+    private static final int MIN_CUSTOMER_COUNT_FOR_SHORT_LOG = 2_000_000;
 
     /** A point up to which a checkpoint can save the store. {@code logBytes} lie between the previous mark and this one. */
     private record Mark(long logPosition, long logBytes, Consumer<Runnable> storeCheckpoint) {}
