@@ -2,8 +2,6 @@ package io.domicile.server;
 
 import io.domicile.core.backup.ShardSeeder;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.wire.BackupPage;
-import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.server.memory.ShardMemory;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -28,7 +26,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 
 /** Fills the data directory of a stopped node from a backup, with one {@link ShardSeeder} and one thread per shard. */
 public final class NodeSeeder {
@@ -52,7 +49,7 @@ public final class NodeSeeder {
     }
 
     /** Copies the customers as of {@code time}. Each shard's thread calls {@code backup}. */
-    public ShardSeeder.Counts seedNode(long time, Function<BackupQuery, BackupPage> backup) {
+    public ShardSeeder.Counts seedNode(long time, ShardSeeder.PageSource backup) {
         List<SharedLog> logs = new ArrayList<>();
         // It is not opened as restored, because a refusal must leave a healthy directory trusted.
         try (DataDirectory directory = DataDirectory.open(setup.config.createDiskPaths(), setup.createStamp(), false)) {
@@ -67,7 +64,7 @@ public final class NodeSeeder {
     }
 
     private ShardSeeder.Counts runShards(
-            DataDirectory directory, List<SharedLog> logs, long time, Function<BackupQuery, BackupPage> backup) {
+            DataDirectory directory, List<SharedLog> logs, long time, ShardSeeder.PageSource backup) {
         for (LogDirectory log : directory.listLogDirectories()) {
             logs.add(SharedLog.open(
                     new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess),
@@ -112,7 +109,7 @@ public final class NodeSeeder {
             this.barrier = barrier;
         }
 
-        ShardSeeder.Counts seedShard(long time, Function<BackupQuery, BackupPage> backup) {
+        ShardSeeder.Counts seedShard(long time, ShardSeeder.PageSource backup) {
             int shardCount = setup.topology.shardCount();
             ShardMemory memory =
                     ShardMemory.detectLimits(((long) setup.config.memoryMib() << 20) / shardCount, shardCount);

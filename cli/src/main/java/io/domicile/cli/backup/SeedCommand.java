@@ -22,7 +22,7 @@ import io.domicile.server.NodeSeeder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -91,22 +91,22 @@ final class SeedCommand {
     private static void requireTime(BackupClient backup, Topology topology, long time) {
         for (int partition = 0; partition < topology.partitionCount(); partition++) {
             Digest first = topology.getFirstDigest(partition);
-            backup.readPage(BackupQuery.newBuilder()
-                    .setTime(time)
-                    .setDigestHigh(first.high())
-                    .setDigestLow(first.low())
-                    .setLastDigestHigh(first.high())
-                    .setLastDigestLow(first.low())
-                    .build());
+            var _ = backup.requestPage(BackupQuery.newBuilder()
+                            .setTime(time)
+                            .setDigestHigh(first.high())
+                            .setDigestLow(first.low())
+                            .setLastDigestHigh(first.high())
+                            .setLastDigestLow(first.low())
+                            .build())
+                    .get();
         }
     }
 
     private ShardSeeder.Counts copyCustomers(NodeSeeder seeder, long time, BackupClient backup, Console console) {
         ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
-        Function<BackupQuery, BackupPage> reader = query -> {
-            BackupPage page = backup.readPage(query);
-            reportPage(page, throttle);
-            return page;
+        ShardSeeder.PageSource reader = query -> {
+            Supplier<BackupPage> answer = backup.requestPage(query);
+            return () -> reportPage(answer.get(), throttle);
         };
         try {
             return seeder.seedNode(time, reader);
@@ -120,9 +120,13 @@ final class SeedCommand {
         }
     }
 
-    private synchronized void reportPage(BackupPage page, ProgressThrottle throttle) {
-        readBytes += page.getSerializedSize();
-        throttle.reportProgress(() -> "read " + (readBytes >> 20) + " MiB");
+    private BackupPage reportPage(BackupPage page, ProgressThrottle throttle) {
+        int pageBytes = page.getSerializedSize();
+        synchronized (this) {
+            readBytes += pageBytes;
+            throttle.reportProgress(() -> "read " + (readBytes >> 20) + " MiB");
+        }
+        return page;
     }
 
     private static String formatResult(Result result) {

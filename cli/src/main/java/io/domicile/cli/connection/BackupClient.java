@@ -30,12 +30,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class BackupClient implements AutoCloseable {
     private final Topology.Backup backup;
     private final TlsContexts tls;
     private final EventLoopGroup loops;
+    private final Queue<HttpCall> idleCalls = new ConcurrentLinkedQueue<>();
 
     /** {@code files} are those of an admin or a node of the agent's jurisdiction. */
     public BackupClient(Topology topology, Topology.Backup backup, CredentialFiles files) {
@@ -131,20 +135,23 @@ public final class BackupClient implements AutoCloseable {
                 VERIFICATION_TIMEOUT);
     }
 
-    public BackupPage readPage(BackupQuery query) {
-        return awaitResult(requestPage(query), BackupPage.parser());
+    /** Sends {@code query}. The result waits for the answer. */
+    public Supplier<BackupPage> requestPage(BackupQuery query) {
+        CompletableFuture<HttpCall.Result> result =
+                sendRequest(BackupRequest.newBuilder().setQuery(query), REQUEST_TIMEOUT);
+        return () -> awaitResult(result, BackupPage.parser());
     }
 
     /** Iterates over the parts of the customers of {@code query}. It requests each page when the previous one arrives. */
     public Iterator<BackupCustomer> readCustomers(BackupQuery query) {
         return new Iterator<>() {
-            private @Nullable CompletableFuture<HttpCall.Result> nextPage = requestPage(query);
+            private @Nullable Supplier<BackupPage> nextPage = requestPage(query);
             private Iterator<BackupCustomer> parts = Collections.emptyIterator();
 
             @Override
             public boolean hasNext() {
                 while (!parts.hasNext() && nextPage != null) {
-                    BackupPage page = awaitResult(nextPage, BackupPage.parser());
+                    BackupPage page = nextPage.get();
                     nextPage = page.hasNext() ? requestPage(page.getNext()) : null;
                     parts = page.getCustomersList().iterator();
                 }
@@ -178,10 +185,6 @@ public final class BackupClient implements AutoCloseable {
                 .toList();
     }
 
-    private CompletableFuture<HttpCall.Result> requestPage(BackupQuery query) {
-        return sendRequest(BackupRequest.newBuilder().setQuery(query), REQUEST_TIMEOUT);
-    }
-
     private <T> List<T> callShards(
             IntFunction<BackupRequest.Builder> requestFactory, Parser<T> parser, Duration timeout) {
         List<CompletableFuture<HttpCall.Result>> results = IntStream.range(0, topology.shardCount())
@@ -196,7 +199,8 @@ public final class BackupClient implements AutoCloseable {
                         tls,
                         backup,
                         AgentApi.PATH,
-                        request.build().toByteArray())
+                        request.build().toByteArray(),
+                        idleCalls)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 

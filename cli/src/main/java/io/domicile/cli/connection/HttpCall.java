@@ -23,67 +23,106 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** One HTTP request to a node or a backup agent, on a connection of its own. It reaches and authenticates the node as the Java client does. */
+/**
+ * A connection for one HTTP request to a node, or for successive ones to a backup agent. It reaches and authenticates the server as
+ * the Java client does.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes the result, which closes the connection.
 final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
     private final TlsContexts tls;
-    private final FullHttpRequest request;
+    private final FullHttpRequest firstRequest;
     private final Predicate<Identity> isExpectedServer;
     private final Runnable onSend;
-    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    /** Receives this connection after each response. With null, the connection is closed instead. */
+    private final @Nullable Queue<HttpCall> idleCalls;
+
+    private volatile CompletableFuture<Result> result = new CompletableFuture<>();
+    private volatile @Nullable Channel channel;
 
     @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
     record Result(int status, byte[] body) {}
 
-    private HttpCall(TlsContexts tls, FullHttpRequest request, Predicate<Identity> isExpectedServer, Runnable onSend) {
+    private HttpCall(
+            TlsContexts tls,
+            FullHttpRequest firstRequest,
+            Predicate<Identity> isExpectedServer,
+            Runnable onSend,
+            @Nullable Queue<HttpCall> idleCalls) {
         this.isExpectedServer = isExpectedServer;
         this.onSend = onSend;
         this.tls = tls;
-        this.request = request;
+        this.firstRequest = firstRequest;
+        this.idleCalls = idleCalls;
     }
 
     /** Sends a GET if {@code body} is empty, and otherwise a POST. {@code onSend} runs before the request leaves. */
     static CompletableFuture<Result> sendRequest(
             EventLoop loop, TlsContexts tls, Topology.Node node, String path, byte[] body, Runnable onSend) {
-        return sendRequest(
-                loop, tls, node.host(), node.httpPort(), server -> server.role() == Role.NODE, path, body, onSend);
+        FullHttpRequest request = createRequest(node.host(), node.httpPort(), path, body);
+        return new HttpCall(tls, request, server -> server.role() == Role.NODE, onSend, null)
+                .connectServer(loop, node.host(), node.httpPort());
     }
 
+    /** Uses a connection of {@code idleCalls}, a thread-safe queue for this {@code backup}, or adds one. */
     static CompletableFuture<Result> sendRequest(
-            EventLoop loop, TlsContexts tls, Topology.Backup backup, String path, byte[] body) {
-        Predicate<Identity> isAgent =
-                server -> server.role() == Role.BACKUP && server.name().equals(backup.name());
-        return sendRequest(loop, tls, backup.host(), backup.port(), isAgent, path, body, () -> {});
-    }
-
-    private static CompletableFuture<Result> sendRequest(
             EventLoop loop,
             TlsContexts tls,
-            String host,
-            int port,
-            Predicate<Identity> isExpectedServer,
+            Topology.Backup backup,
             String path,
             byte[] body,
-            Runnable onSend) {
+            Queue<HttpCall> idleCalls) {
+        FullHttpRequest request = createRequest(backup.host(), backup.port(), path, body);
+        HttpCall idleCall = idleCalls.poll();
+        if (idleCall != null) {
+            return idleCall.sendNextRequest(request);
+        }
+        Predicate<Identity> isAgent =
+                server -> server.role() == Role.BACKUP && server.name().equals(backup.name());
+        return new HttpCall(tls, request, isAgent, () -> {}, idleCalls)
+                .connectServer(loop, backup.host(), backup.port());
+    }
+
+    private static FullHttpRequest createRequest(String host, int port, String path, byte[] body) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 body.length == 0 ? HttpMethod.GET : HttpMethod.POST,
                 path,
                 Unpooled.wrappedBuffer(body));
         request.headers().set("Host", NetUtil.toSocketAddressString(host, port)).setInt("Content-Length", body.length);
-        HttpCall call = new HttpCall(tls, request, isExpectedServer, onSend);
-        Dialer.dialHost(loop, host, port, call::initChannel).addListener(dialing -> {
+        return request;
+    }
+
+    private CompletableFuture<Result> connectServer(EventLoop loop, String host, int port) {
+        CompletableFuture<Result> firstResult = result;
+        Dialer.dialHost(loop, host, port, this::initChannel).addListener(dialing -> {
             if (!dialing.isSuccess()) {
-                call.result.completeExceptionally(dialing.cause());
+                firstResult.completeExceptionally(dialing.cause());
             }
         });
-        return call.result;
+        return firstResult;
+    }
+
+    private CompletableFuture<Result> sendNextRequest(FullHttpRequest request) {
+        CompletableFuture<Result> nextResult = new CompletableFuture<>();
+        Channel openChannel = Objects.requireNonNull(channel);
+        result = nextResult;
+        closeWhenUnusable(openChannel);
+        openChannel.writeAndFlush(request).addListener(write -> {
+            if (!write.isSuccess()) {
+                nextResult.completeExceptionally(write.cause());
+            }
+        });
+        return nextResult;
     }
 
     @Override
@@ -96,30 +135,49 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
                 throw new HandshakeException("the server's certificate is not that of the node or agent");
             } else {
                 onSend.run();
-                context.writeAndFlush(request);
+                context.writeAndFlush(firstRequest);
             }
         }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-        result.complete(new Result(response.status().code(), ByteBufUtil.getBytes(response.content())));
+        boolean isAwaited =
+                result.complete(new Result(response.status().code(), ByteBufUtil.getBytes(response.content())));
+        if (isAwaited && idleCalls != null) {
+            idleCalls.add(this);
+        }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        if (idleCalls != null) {
+            idleCalls.remove(this);
+        }
         result.completeExceptionally(new IOException("the node closed the connection"));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         result.completeExceptionally(error);
+        context.close();
     }
 
-    private void initChannel(Channel channel) {
-        SslHandler handler = tls.getClientContext().newHandler(channel.alloc());
+    private void initChannel(Channel newChannel) {
+        channel = newChannel;
+        SslHandler handler = tls.getClientContext().newHandler(newChannel.alloc());
         handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-        channel.pipeline().addLast(handler, new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), this);
-        result.whenComplete((_, _) -> channel.close());
+        newChannel
+                .pipeline()
+                .addLast(handler, new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), this);
+        closeWhenUnusable(newChannel);
+    }
+
+    private void closeWhenUnusable(Channel openChannel) {
+        result.whenComplete((_, error) -> {
+            if (error != null || idleCalls == null) {
+                openChannel.close();
+            }
+        });
     }
 }

@@ -16,7 +16,7 @@ import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +49,12 @@ public final class ShardSeeder {
         }
     }
 
+    /** The backup. */
+    public interface PageSource {
+        /** Sends {@code query}. The result blocks until it has the answer, or throws. */
+        Supplier<BackupPage> requestPage(BackupQuery query);
+    }
+
     private enum Phase {
         NEW,
         COPYING,
@@ -59,18 +65,25 @@ public final class ShardSeeder {
     /** A customer whose last part is in a later page. */
     private record OpenCustomer(CustomerHeader.Builder header, RecordStore.Import records) {}
 
+    /** The requested page of a partition, and the customer whom it continues. */
+    private record OpenRequest(
+            Supplier<BackupPage> answer, @Nullable OpenCustomer customer) {}
+
+    /** So many partitions are read at once, which overlaps the agent's work and the round trips with this thread's. */
+    private static final int MAX_OPEN_REQUEST_COUNT = 4;
+
     private final Topology topology;
     private final Topology.Jurisdiction map;
     private final long time;
     private final long checkpointBytes;
     private final RecordStore store;
     private final SeedLog log;
-    private final Function<BackupQuery, BackupPage> backup;
+    private final PageSource backup;
     private final Map<Integer, Topology.Replica> replicasByPartition = new LinkedHashMap<>();
     private final ArrayDeque<BackupQuery> queries = new ArrayDeque<>();
+    private final ArrayDeque<OpenRequest> openRequests = new ArrayDeque<>();
     private final long[] countsByMatch = new long[BackupMatch.values().length];
     private Phase phase = Phase.NEW;
-    private @Nullable OpenCustomer openCustomer;
     private boolean isCheckpointing;
     private long hybridTime;
     private int highestIncarnation;
@@ -79,7 +92,6 @@ public final class ShardSeeder {
      * Replays {@code log}, and changes nothing.
      *
      * @param checkpointBytes the unsaved changes at which the store is saved
-     * @param backup answers a query at once, or throws
      * @throws BackupException unless the shard is empty, or has only a seed of the same {@code time}
      */
     public ShardSeeder(
@@ -90,7 +102,7 @@ public final class ShardSeeder {
             long checkpointBytes,
             WriteAheadLog log,
             RecordStore store,
-            Function<BackupQuery, BackupPage> backup) {
+            PageSource backup) {
         this.topology = topology;
         this.time = time;
         this.checkpointBytes = checkpointBytes;
@@ -156,29 +168,34 @@ public final class ShardSeeder {
     }
 
     private Progress copyPage() {
-        if (!isCheckpointing && (queries.isEmpty() || store.getDirtyBytes() >= checkpointBytes)) {
+        while (!queries.isEmpty() && openRequests.size() < MAX_OPEN_REQUEST_COUNT) {
+            openRequests.add(new OpenRequest(backup.requestPage(queries.remove()), null));
+        }
+        if (!isCheckpointing && (openRequests.isEmpty() || store.getDirtyBytes() >= checkpointBytes)) {
             isCheckpointing = true;
             store.checkpoint(() -> isCheckpointing = false);
-            phase = queries.isEmpty() ? Phase.SAVING : phase;
+            phase = openRequests.isEmpty() ? Phase.SAVING : phase;
         }
-        if (queries.isEmpty() || store.hasImportBacklog() || store.getDirtyBytes() >= 2 * checkpointBytes) {
+        if (openRequests.isEmpty() || store.hasImportBacklog() || store.getDirtyBytes() >= 2 * checkpointBytes) {
             return Progress.WAITING;
         }
-        BackupPage page = backup.apply(queries.removeFirst());
-        page.getCustomersList().forEach(this::addPart);
-        if (page.hasNext()) {
-            queries.addFirst(page.getNext());
+        OpenRequest request = openRequests.remove();
+        BackupPage page = request.answer.get();
+        Supplier<BackupPage> nextAnswer = page.hasNext() ? backup.requestPage(page.getNext()) : null;
+        OpenCustomer customer = request.customer;
+        for (BackupCustomer part : page.getCustomersList()) {
+            customer = addPart(part, part.getFirst() ? beginCustomer(part) : customer);
+        }
+        if (nextAnswer != null) {
+            openRequests.add(new OpenRequest(nextAnswer, customer));
         }
         return Progress.ADVANCED;
     }
 
-    private void addPart(BackupCustomer part) {
-        if (part.getFirst()) {
-            openCustomer = beginCustomer(part);
-        }
-        OpenCustomer customer = openCustomer;
+    /** Returns {@code customer} if a further part follows. */
+    private @Nullable OpenCustomer addPart(BackupCustomer part, @Nullable OpenCustomer customer) {
         if (customer == null) {
-            return;
+            return null;
         }
         if (Customers.isResident(customer.header.build()) && part.getRecordsCount() > 0) {
             // A backup has no timers.
@@ -189,8 +206,8 @@ public final class ShardSeeder {
         }
         if (part.getLast()) {
             customer.records.install(customer.header.build());
-            openCustomer = null;
         }
+        return part.getLast() ? null : customer;
     }
 
     private @Nullable OpenCustomer beginCustomer(BackupCustomer first) {

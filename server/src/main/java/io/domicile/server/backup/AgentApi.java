@@ -37,6 +37,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
@@ -77,6 +78,7 @@ public final class AgentApi {
                                 .addLast(
                                         tls.getServerContext().newHandler(channel.alloc()),
                                         new HttpServerCodec(),
+                                        new HttpServerKeepAliveHandler(),
                                         new HttpObjectAggregator(MAX_REQUEST_BYTES),
                                         new RequestHandler());
                     }
@@ -139,8 +141,7 @@ public final class AgentApi {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
         HttpUtil.setContentLength(response, body.length);
-        HttpUtil.setKeepAlive(response, false);
-        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     private static void sendProblem(ChannelHandlerContext context, DomicileException error) {
@@ -152,16 +153,20 @@ public final class AgentApi {
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) throws HandshakeException {
             Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
             try {
-                executeRequest(caller, request).whenComplete((result, error) -> {
-                    if (error instanceof BackupException failure) {
-                        sendProblem(
-                                context,
-                                OperatorCalls.createError(Requests.createFailure(
-                                        failure.getCode(), String.valueOf(failure.getMessage()))));
-                    } else {
-                        sendResponse(context, HttpResponseStatus.OK, result.toByteArray());
-                    }
-                });
+                // The encoding takes a fifth of a page's time, so it does not run on the shard's thread.
+                executeRequest(caller, request)
+                        .whenCompleteAsync(
+                                (result, error) -> {
+                                    if (error instanceof BackupException failure) {
+                                        sendProblem(
+                                                context,
+                                                OperatorCalls.createError(Requests.createFailure(
+                                                        failure.getCode(), String.valueOf(failure.getMessage()))));
+                                    } else {
+                                        sendResponse(context, HttpResponseStatus.OK, result.toByteArray());
+                                    }
+                                },
+                                context.executor());
             } catch (DomicileException e) {
                 sendProblem(context, e);
             }

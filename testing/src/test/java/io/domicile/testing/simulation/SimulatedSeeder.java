@@ -39,7 +39,7 @@ final class SimulatedSeeder {
                     CHECKPOINT_BYTES,
                     log.openStream(index, Runnable::run, Scheduler.createUnpaced()),
                     SegmentStore.open(storeDisk, script.cluster.storeSettings),
-                    query -> agent.getShard(new Digest(query.getDigestHigh(), query.getDigestLow()))
+                    query -> () -> agent.getShard(new Digest(query.getDigestHigh(), query.getDigestLow()))
                             .readPage(query)));
         }
         for (int millis = 0; millis < maxMillis && !seeders.isEmpty(); millis++) {
