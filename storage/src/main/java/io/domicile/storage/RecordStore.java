@@ -47,12 +47,6 @@ public interface RecordStore extends AutoCloseable {
     /** The second and last byte of the system key of a customer's id, which the change feed reads with each change. */
     byte CUSTOMER_ID_KIND = 'c';
 
-    /**
-     * The second byte of the system keys of the change feed's journal, whose values are encoded {@code JournalRecord}s. They expire in
-     * the order of their keys. It precedes the id and the stored results, so a descending salvage of those never passes the journal.
-     */
-    byte JOURNAL_KIND = 'a';
-
     /** The result of {@link #scanPrefix}. */
     enum ScanStatus {
         /** The range or the visitor has ended the scan. */

@@ -40,7 +40,8 @@ public final class SystemKeys {
     /** Where the commit time starts in the key of a journal record. */
     public static final int JOURNAL_TIME_OFFSET = 2;
 
-    private static final byte JOURNAL_KIND = RecordStore.JOURNAL_KIND;
+    /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
+    private static final byte JOURNAL_KIND = 'a';
 
     /** In ascending order: the results of idempotency keys, the creation, the holds, and the restores. */
     private static final String BACKED_UP_KINDS = "iklu";

@@ -7,14 +7,13 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
-import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
 /**
  * A record or a deletion in its on-disk encoding, as a slice of an array: key length (2 bytes), flags (1),
  * key, version (8), expiry time (8, only if flagged), value. A deletion ends after its version, or after its key if
- * the version is 0. Only inside an extent, a record can have the form of {@link SharedValues}.
+ * the version is 0.
  */
 public final class EncodedRecord {
     private static final int MAX_KEY_BYTES = 0xFFFF;
@@ -27,7 +26,6 @@ public final class EncodedRecord {
     private static final int KEY_OFFSET = 3;
     private static final int DELETED = 1;
     private static final int EXPIRING = 2;
-    private static final int SHARES_VALUES = 4;
 
     private byte[] bytes;
     private int offset;
@@ -175,30 +173,6 @@ public final class EncodedRecord {
 
     public boolean isExpiring() {
         return (bytes[offset + FLAGS_OFFSET] & EXPIRING) != 0;
-    }
-
-    public boolean hasJournalKey() {
-        return hasSystemKey() && getKeyLength() > 1 && bytes[offset + KEY_OFFSET + 1] == RecordStore.JOURNAL_KIND;
-    }
-
-    boolean hasSystemKey() {
-        return getKeyLength() > 0 && bytes[offset + KEY_OFFSET] == RecordStore.SYSTEM_KEY_PREFIX;
-    }
-
-    /** Returns whether the value is incomplete until {@link SharedValues#restoreValues}. */
-    public boolean sharesValues() {
-        return (bytes[offset + FLAGS_OFFSET] & SHARES_VALUES) != 0;
-    }
-
-    /** Modifies the wrapped array. */
-    EncodedRecord toggleSharesValues() {
-        bytes[offset + FLAGS_OFFSET] ^= SHARES_VALUES;
-        return this;
-    }
-
-    /** Points {@code target} at the whole encoding, and returns it. */
-    Slice getEncoded(Slice target) {
-        return target.wrap(bytes, offset, lengthBytes);
     }
 
     public boolean isExpired(long watermarkMillis) {

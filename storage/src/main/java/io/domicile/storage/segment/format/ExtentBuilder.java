@@ -13,7 +13,6 @@ public final class ExtentBuilder {
     private final ProtoWriter blocks = new ProtoWriter();
     private final ProtoWriter firstKeys = new ProtoWriter();
     private final ProtoWriter keyHashes = new ProtoWriter();
-    private final ValueDeduplicator deduplicator = new ValueDeduplicator();
 
     /** For each finished block, its end offset in the blocks and that of its first key in {@link #firstKeys}. */
     private final IntArrayList rows = new IntArrayList();
@@ -37,22 +36,18 @@ public final class ExtentBuilder {
         return record.getLengthBytes() + Integer.BYTES;
     }
 
-    /** Returns the space that the added records take in their blocks. */
+    /** Returns the sum of {@link #computeRecordBytes} over the added records. */
     public int getRecordBytes() {
         return recordBytes;
     }
 
-    public void addRecord(EncodedRecord source) {
-        EncodedRecord record = source.hasJournalKey() && !source.isDeleted()
-                ? deduplicator.removeValues(source, getArray(blocks))
-                : source;
+    public void addRecord(EncodedRecord record) {
         int blockBytes = getBlocksBytes() - blockOffset + Integer.BYTES * recordEndOffsets.size();
         if (blockBytes + computeRecordBytes(record) > maxBlockBytes) {
             finishBlock();
         }
         int offset = blocks.reserveBytes(record.getLengthBytes());
         record.writeTo(getArray(blocks), offset);
-        deduplicator.addCandidate(record, offset, rows.size() / INTS_PER_ROW, recordEndOffsets.size());
         addMetadata(record);
     }
 
@@ -125,7 +120,6 @@ public final class ExtentBuilder {
         blocks.clear();
         firstKeys.clear();
         keyHashes.clear();
-        deduplicator.clear();
         uncopiedRecord = null;
         rows.clear();
         recordEndOffsets.clear();

@@ -20,15 +20,6 @@ public final class Runs {
         return index;
     }
 
-    /** Returns the index after the last extent of the run that starts at {@code startIndex}. */
-    public static int findRunEnd(long[] extents, int startIndex) {
-        int index = startIndex + 1;
-        while (index < extents.length && !Address.startsRun(extents[index])) {
-            index++;
-        }
-        return index;
-    }
-
     public static int countRuns(long[] extents) {
         int runCount = 0;
         for (long extent : extents) {

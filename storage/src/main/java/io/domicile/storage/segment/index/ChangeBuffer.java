@@ -162,20 +162,16 @@ public final class ChangeBuffer {
     }
 
     /**
-     * Points {@code target} at the newest mutation of {@code key} if that is unsorted and recent. Otherwise it returns false, and the
+     * Points {@code target} at the newest mutation of {@code key} if that is unsorted. Otherwise it returns false, and the
      * customer's layers have the newest one. It never changes a memtable for which {@link #prepareScan} was called since
      * the customer's last change.
      */
     public boolean findUnsortedMutation(Customer customer, Slice key, RecordView target) {
-        int searchedBytes = Math.min(customer.getUnsortedBytes(), maxPageBytes);
-        if (sorter.findMutation(customer.lastChangePosition, searchedBytes, key, target)) {
-            return true;
-        }
         if (customer.getUnsortedBytes() > maxPageBytes) {
             sortPending(customer);
         }
         sortFlushing(customer);
-        return false;
+        return sorter.findMutation(customer.lastChangePosition, customer.getUnsortedBytes(), key, target);
     }
 
     /** Visits the mutations since {@link Customer#pending} was last completed, from the oldest on. */

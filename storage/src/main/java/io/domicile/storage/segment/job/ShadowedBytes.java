@@ -1,6 +1,5 @@
 package io.domicile.storage.segment.job;
 
-import io.domicile.storage.RecordStore;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.RecordCursor;
@@ -21,7 +20,6 @@ final class ShadowedBytes {
     private static final long SHORT_LIFETIME_MILLIS = 3_600_000;
 
     private static final Extent[] NO_EXTENTS = {};
-    private static final byte[] JOURNAL_PREFIX = {RecordStore.SYSTEM_KEY_PREFIX, RecordStore.JOURNAL_KIND};
 
     private ShadowedBytes() {}
 
@@ -34,12 +32,9 @@ final class ShadowedBytes {
         // The size ratio of FEW_RUNS bounds a small customer's overwritten records without any read.
         Extent[] filters = isLarge || policy == MergePolicy.FEW_RUNS ? NO_EXTENTS : new Extent[extents.length];
         long byteCount = 0;
-        long journalBytes = 0;
         RecordCursor cursor = memtable.openCursor(MergingCursor.MIN_KEY, false);
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            if (record.hasJournalKey() && policy == MergePolicy.FEW_WRITES) {
-                journalBytes += record.getLengthBytes();
-            } else if (record.isExpiring()) {
+            if (record.isExpiring()) {
                 boolean expiresSoon = record.isExpired(watermarkMillis + SHORT_LIFETIME_MILLIS);
                 byteCount += record.getLengthBytes() / (expiresSoon ? 1 : 2);
             } else if (isLarge || record.isDeleted()) {
@@ -49,22 +44,7 @@ final class ShadowedBytes {
                 byteCount += record.getLengthBytes();
             }
         }
-        // Before its first record expires, a merge would only copy the journal. From then on it expires about as fast
-        // as it grows.
-        return byteCount + (journalBytes > 0 && hasExpiredJournal(reader, extents, watermarkMillis) ? journalBytes : 0);
-    }
-
-    private static boolean hasExpiredJournal(ExtentReader reader, long[] extents, long watermarkMillis) {
-        for (int runStart = 0; runStart < extents.length; ) {
-            int runEnd = Runs.findRunEnd(extents, runStart);
-            EncodedRecord first = reader.findCeiling(extents, runStart, runEnd, JOURNAL_PREFIX);
-            if (first != null && first.hasJournalKey()) {
-                // A merge turns an expired record into a deletion. A record with its own extent looks like one too.
-                return first.isDeleted() || first.isExpired(watermarkMillis);
-            }
-            runStart = runEnd;
-        }
-        return false;
+        return byteCount;
     }
 
     /** Returns the estimate after {@code output} has replaced records and runs of {@code inputBytes}, but not the oldest run. */

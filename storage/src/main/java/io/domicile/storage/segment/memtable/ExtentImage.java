@@ -7,9 +7,7 @@ import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Block;
 import io.domicile.storage.segment.format.Bytes;
 import io.domicile.storage.segment.format.Extent;
-import io.domicile.storage.segment.format.SharedValues;
 import java.util.Objects;
-import java.util.function.IntFunction;
 
 /**
  * All extents of one customer in memory, as another store has written them. They are in the order of a descriptor, each after a
@@ -74,12 +72,10 @@ public final class ExtentImage {
         RecordView mutation = new RecordView();
         visitExtents((array, offset, lengthBytes, _) -> {
             Extent extent = new Extent(array, offset, lengthBytes);
-            IntFunction<Block> blockReader = index -> Objects.requireNonNull(extent.findLoadedBlock(index));
             for (int blockIndex = 0; blockIndex < extent.getBlockCount(); blockIndex++) {
-                Block block = blockReader.apply(blockIndex);
+                Block block = Objects.requireNonNull(extent.findLoadedBlock(blockIndex));
                 for (int index = 0; index < block.getRecordCount(); index++) {
-                    memtable.putRecord(SharedValues.restoreValues(block.getRecord(index), blockReader)
-                            .decodeMutation(mutation));
+                    memtable.putRecord(block.getRecord(index).decodeMutation(mutation));
                 }
             }
         });

@@ -11,7 +11,6 @@ import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
-import io.domicile.storage.segment.format.SharedValues;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -99,24 +98,12 @@ public final class ExtentReader {
                 Block block = readBlock(address, extent, extent.findBlock(key));
                 int index = block.findLowerBound(key);
                 if (index < block.getRecordCount() && block.getRecord(index).compareKey(key) == 0) {
-                    return restoreValues(block.getRecord(index), address, extent);
+                    return block.getRecord(index);
                 }
             }
             runEnd = runStart;
         }
         return null;
-    }
-
-    /** Returns {@code record}, which is in the extent at {@code address}, with the values that it shares. */
-    EncodedRecord restoreValues(EncodedRecord record, long address, Extent extent) {
-        return record.sharesValues()
-                ? SharedValues.restoreValues(record, blockIndex -> readBlock(address, extent, blockIndex))
-                : record;
-    }
-
-    /** Returns the first record or deletion from {@code key} on in one run, or null. Its value may be incomplete. */
-    public @Nullable EncodedRecord findCeiling(long[] extents, int runStart, int runEnd, byte[] key) {
-        return new RunCursor(this, extents, runStart, runEnd, key, /* reverse= */ false).readNextKey();
     }
 
     /** Returns the index of the run's last extent that does not start after {@code key}, or else {@code runStart}. */

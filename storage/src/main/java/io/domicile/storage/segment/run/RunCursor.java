@@ -4,7 +4,6 @@ import io.domicile.storage.segment.format.Block;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.RecordCursor;
-import io.domicile.storage.segment.format.SharedValues;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over one run, which holds one block at a time. It does not read a large value to find or pass its key. */
@@ -24,11 +23,6 @@ final class RunCursor implements RecordCursor {
 
     /** The position between two records of the block, as the count of records before it. */
     private int position;
-
-    /** The block of {@link #extent} that had the last shared value. Successive journal records often refer to the same one. */
-    private @Nullable Block valueBlock;
-
-    private int valueBlockIndex;
 
     /** Starts just before {@code key} in ascending order. A null key is the end of the run. */
     RunCursor(ExtentReader reader, long[] extents, int runStart, int runEnd, byte @Nullable [] key, boolean reverse) {
@@ -67,18 +61,9 @@ final class RunCursor implements RecordCursor {
 
     @Override
     public EncodedRecord loadRecord(EncodedRecord partial) {
-        if (block == null) {
-            return reader.readBlock(extents[extentIndex], extent, 0).getRecord(0, record);
-        }
-        return partial.sharesValues() ? SharedValues.restoreValues(partial, this::readValueBlock) : partial;
-    }
-
-    private Block readValueBlock(int index) {
-        if (valueBlock == null || valueBlockIndex != index) {
-            valueBlock = reader.readBlock(extents[extentIndex], extent, index);
-            valueBlockIndex = index;
-        }
-        return valueBlock;
+        return block != null
+                ? partial
+                : reader.readBlock(extents[extentIndex], extent, 0).getRecord(0, record);
     }
 
     private void openBlock() {
@@ -101,7 +86,6 @@ final class RunCursor implements RecordCursor {
             }
             extent = reader.getExtent(extents[extentIndex]);
             blockIndex = reverse ? extent.getBlockCount() - 1 : 0;
-            valueBlock = null;
         }
         openBlock();
         position = reverse ? getRecordCount() : 0;

@@ -5,7 +5,6 @@ import io.domicile.storage.segment.format.Block;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.RecordCursor;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Descends from the end of one run to the block of a minimum key, and skips the blocks and extents that are not intact. */
@@ -34,19 +33,6 @@ final class SalvageCursor implements RecordCursor {
 
     @Override
     public @Nullable EncodedRecord readNext() {
-        for (EncodedRecord record = readNextStored(); record != null; record = readNextStored()) {
-            try {
-                return record.compareKey(minKey) < 0
-                        ? record
-                        : reader.restoreValues(record, extents[extentIndex], Objects.requireNonNull(extent));
-            } catch (CorruptDataException _) {
-                onSkip.run();
-            }
-        }
-        return null;
-    }
-
-    private @Nullable EncodedRecord readNextStored() {
         while (block == null || recordIndex == 0) {
             if (hasReachedMinKey || (blockIndex == 0 && extentIndex == runStart)) {
                 return null;
