@@ -28,3 +28,20 @@ The mark is the first record, each customer is one import, and the groups' bases
 accepts its own unfinished directory, since deleting the files would leave contents in blocks that no erasure reaches.
 
 **Not covered.** No random seed of the simulator draws a seed from a backup; only scripts do. Several nodes per region were seeded only in the simulator.
+
+## Under `bank` load
+
+Two runs at `e1fe4c8d` had nine nodes, three agents, 30,000 customers and 6,000 operations/s on four busy cores. `eu`'s agent was killed, and `feed read` recorded the feed.
+Then all disks of `eu` were wiped, and the runbook was followed. `audit` found nothing after either.
+
+| Run | Feed against an export before the wipe | Feed at the restore point against an export after the restore |
+|---|---|---|
+| With moves and a region loss; wiped after the load, and restored to a time within it | 11,832 customers and 443,050 records were equal. `bench --feed` had no violation. | No customer was missing or extra, and 32 differed. The six that were printed had arrived after that time. A seed gives those their first complete state; it counted 59. |
+| Killed and wiped under load, and restored to the latest point | | No common customer differed, once three arrivals were compared with a state up to 280 ms later. The feed's reader was killed too, and had 2 customers more and 9 others fewer; they were not traced. |
+
+After the second run the three jurisdictions listed 29,993 customers, none twice, and 7 were quarantined. That fits the rule that a customer who arrived within the backup's lag is `lost`.
+
+## Speed
+
+On an idle machine at `e1fe4c8d`, a seed of 199,651 customers read 2,165 MiB in 27.3 s, or 83 MB/s. It waited for each page on a new TLS connection.
+It now keeps its connections, and reads four partitions at once. That change has no measured gain yet.

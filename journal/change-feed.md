@@ -56,3 +56,20 @@ Cuts wait for the partition with the lowest time. In seed 143, two partitions on
 | A reader passes the highest time of its cursor | Not built. It misses other ranges, and an edited cursor could move the time of a jurisdiction. |
 | Each node's report to the catalog carries the time | Not built. It would stop with the reports on a full disk. |
 | Each ticking shard exchanges its counter with the catalog's leader | Chosen. Two requests per second and shard while a feed is read, and none otherwise. |
+
+## Storing a value once per extent
+
+A program wrote payments straight into one store: 9,000 customers, each written every 10 s of simulated time, for 1,200 s. The figures are bytes that the store wrote per
+change, for one replica and without the log. Each row is one run.
+
+| Design | Up to 360 s | From 360 to 1,200 s |
+|---|---|---|
+| No feed | 576 | 1,064 |
+| The journal as it is | 1,936 | 3,282 |
+| Journal records do not count as shadowed | 1,432 | 3,133 |
+| They also refer to equal values in their extent (`47de7b45`) | 1,098 | 2,435 |
+| A journal without values, as a lower bound | 712 | 1,410 |
+
+The best real design removes 62% of the feed's extra bytes at first, and 38% later. So the 47% of a run of 30 s understate the lasting cost, which the merges of the journal set.
+Extrapolated, that design stays above the limit of 20%. It changes the format of extents, and had run neither in the simulator nor on a cluster, so `2a82ebb3` removed it.
+Serving changes from the retained log is still not built.
