@@ -49,7 +49,13 @@ Each figure is one or two runs, and equal runs differ by 20%.
 
 ## Result
 
-RESULT
+On that busy machine, two runs of `scale-restart` had caught-up leaders after **8.5 and 7.6 s, which misses the minimum of 6 s.** In the first, the files were opened after
+2.1 s, the last node listened after 7.6 s, and the elections followed 0.2 s later. Neither run had a violation.
+
+**The workload also fails on misses, for a reason that a faster start does not remove.** The generator drops arrivals once 2.5 s of requests are outstanding, and
+drops are exempt only until the nodes listen. All 55,515 misses of the first run were such drops, in the 3 s in which the cold nodes began to answer the backlog.
+The second run had an experimental limit of 7 s. Its outage was longer than that, so it dropped 61,560 requests. It also got 61,924 `overloaded` answers, and the
+last request of the backlog ended 10.2 s after the nodes listened, against 5.6 s in the first run. The generator's pauses after `overloaded` are the probable cause.
 
 ## Not built
 
