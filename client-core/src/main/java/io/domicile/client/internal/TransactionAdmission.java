@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.FailureCode;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -17,11 +18,12 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the transactions that their deciders cannot serve in time wait before they take a lock. A decide that waits longer than
+ * Makes the transactions that their customers cannot serve in time wait before they take a lock. A decide that waits longer than
  * the intent timeout is refused, so without this limit an overloaded decider would commit almost nothing.
  *
- * <p>Each partition of deciders has a window, which shrinks while its decides are slow. A busy decider has its own. Windows admit in
- * order of arrival, so a waiting transaction needs no timer: an older one is running, and ends by its own timeout. Thread-safe.
+ * <p>Each partition of deciders has a window, which shrinks while its decides are slow. A busy decider has its own. Before its window,
+ * a transaction passes the {@link LockQueues}. It waits for older ones, which end by their own timeouts, so it needs no
+ * timer. Thread-safe.
  */
 final class TransactionAdmission {
     static final int INITIAL_WINDOW_SIZE = 256;
@@ -40,10 +42,10 @@ final class TransactionAdmission {
 
     private static final Failure QUEUE_FULL = Requests.createFailure(
             FailureCode.FAILURE_CODE_OVERLOADED,
-            "the client's unfinished transactions across customers have reached their limit, or the share of the last customer");
+            "the client's unfinished transactions across customers have reached their limit, or the share of one customer");
     private static final Failure QUEUE_TIMEOUT = Requests.createFailure(
             FailureCode.FAILURE_CODE_OVERLOADED,
-            "the last customer or its partition is overloaded or unavailable, so the transaction was not sent");
+            "earlier transactions of its customers or their partitions have not finished, so the transaction was not sent");
 
     /** Gets exactly one call, on any thread and without the lock. */
     interface Listener {
@@ -61,10 +63,7 @@ final class TransactionAdmission {
 
         double size = INITIAL_WINDOW_SIZE;
         int decidingCount;
-        int unfinishedCount;
-
-        /** A call of {@link #drainWindow} is running. A second one would recurse if transactions fail at once. */
-        boolean isDraining;
+        int runningCount;
 
         int countOccupiedSlots() {
             return preparingPermits.size() + decidingCount;
@@ -82,7 +81,7 @@ final class TransactionAdmission {
 
         void adjustSize(long decideNanos) {
             if (decideNanos >= SLOW_STEP_NANOS) {
-                size = Math.max(MIN_WINDOW_SIZE, Math.min(size, unfinishedCount - waitingPermits.size()) - DECREASE);
+                size = Math.max(MIN_WINDOW_SIZE, Math.min(size, runningCount) - DECREASE);
             } else if (size < INITIAL_WINDOW_SIZE || !waitingPermits.isEmpty()) {
                 size += decideNanos < SLOW_STEP_NANOS / 3 ? FAST_INCREASE : SLOW_INCREASE;
             }
@@ -99,6 +98,7 @@ final class TransactionAdmission {
     /** One transaction's entry in its window. */
     final class Permit {
         private final Digest digest;
+        private final List<Digest> lockedCustomers;
         private final Decider decider;
         private final Window window;
         private final long byteCount;
@@ -109,7 +109,14 @@ final class TransactionAdmission {
 
         private boolean isRefused;
 
-        private Permit(Digest digest, Decider decider, Window window, long byteCount, Listener listener) {
+        private Permit(
+                Digest digest,
+                List<Digest> lockedCustomers,
+                Decider decider,
+                Window window,
+                long byteCount,
+                Listener listener) {
+            this.lockedCustomers = lockedCustomers;
             this.digest = digest;
             this.decider = decider;
             this.window = window;
@@ -137,16 +144,29 @@ final class TransactionAdmission {
         }
 
         void release() {
+            ArrayDeque<Permit> decidedPermits = new ArrayDeque<>(0);
             synchronized (TransactionAdmission.this) {
                 window.preparingPermits.remove(this);
+                window.runningCount--;
                 removePermit(this);
-                if (!tryBeginDrain(window)) {
-                    return;
-                }
+                decideWaiters(window, decidedPermits);
             }
-            drainWindow(window);
+            if (!decidedPermits.isEmpty()) {
+                notifyWithoutRecursion(decidedPermits);
+            }
+        }
+
+        private void notifyListener() {
+            if (isRefused) {
+                listener.handleRefusal(QUEUE_TIMEOUT);
+            } else {
+                listener.handleAdmission(this);
+            }
         }
     }
+
+    /** The permits that an outer call of {@link #notifyWithoutRecursion} has yet to pass to their listeners. */
+    private static final ThreadLocal<ArrayDeque<Permit>> PENDING_NOTIFICATIONS = new ThreadLocal<>();
 
     private final ClientSettings settings;
     private final LongSupplier nanoClock;
@@ -154,6 +174,11 @@ final class TransactionAdmission {
     private final long maxWaitNanos;
     private final Map<Integer, Window> windowsByPartition = new HashMap<>();
     private final Map<Digest, Decider> deciders = new HashMap<>();
+    private final LockQueues<Permit> lockQueues = new LockQueues<>();
+
+    /** Those that have just left the {@link #lockQueues}. They skip their windows, in which younger transactions may be running. */
+    private final ArrayDeque<Permit> unblockedPermits = new ArrayDeque<>();
+
     private int unfinishedCount;
     private long unfinishedByteCount;
 
@@ -165,23 +190,24 @@ final class TransactionAdmission {
     }
 
     /** Admits or refuses a transaction of {@code byteCount} bytes whose decider has {@code digest}, now or later. */
-    void requestPermit(Digest digest, long byteCount, Listener listener) {
+    void requestPermit(Digest digest, List<Digest> lockedCustomers, long byteCount, Listener listener) {
+        ArrayDeque<Permit> decidedPermits = new ArrayDeque<>(1);
         Window window;
         synchronized (this) {
-            window = queuePermit(digest, byteCount, listener);
-            if (window != null && !tryBeginDrain(window)) {
-                return;
+            window = queuePermit(digest, lockedCustomers, byteCount, listener);
+            if (window != null) {
+                decideWaiters(window, decidedPermits);
             }
         }
         if (window == null) {
             listener.handleRefusal(QUEUE_FULL);
-        } else {
-            drainWindow(window);
         }
+        decidedPermits.forEach(Permit::notifyListener);
     }
 
-    /** Returns null if the client has no memory for the transaction. One window's queue leaves half of it to the others. */
-    private @Nullable Window queuePermit(Digest digest, long byteCount, Listener listener) {
+    /** Returns null if the client has no memory for the transaction. One queue leaves half of it to the others. */
+    private @Nullable Window queuePermit(
+            Digest digest, List<Digest> lockedCustomers, long byteCount, Listener listener) {
         Decider decider = deciders.get(digest);
         decider = decider != null ? decider : new Decider();
         if (decider.ownWindow == null && decider.unfinishedCount >= BUSY_TRANSACTION_COUNT) {
@@ -190,19 +216,21 @@ final class TransactionAdmission {
         Window window = decider.ownWindow != null
                 ? decider.ownWindow
                 : windowsByPartition.computeIfAbsent(partitioner.applyAsInt(digest), partition -> new Window());
-        if (window.waitingPermits.size() >= settings.maxOutstandingRequests() - unfinishedCount
+        int queueLength = Math.max(window.waitingPermits.size(), lockQueues.countWaiters(lockedCustomers));
+        if (queueLength >= settings.maxOutstandingRequests() - unfinishedCount
                 || unfinishedByteCount + byteCount > settings.maxOutstandingBytes()) {
             return null;
         }
         if (decider.unfinishedCount++ == 0) {
             deciders.put(digest, decider);
         }
-        window.unfinishedCount++;
         unfinishedCount++;
         unfinishedByteCount += byteCount;
-        Permit permit = new Permit(digest, decider, window, byteCount, listener);
+        Permit permit = new Permit(digest, lockedCustomers, decider, window, byteCount, listener);
         permit.stepStartNanos = nanoClock.getAsLong();
-        window.waitingPermits.add(permit);
+        if (lockQueues.acquireSlots(lockedCustomers, permit)) {
+            window.waitingPermits.add(permit);
+        }
         return window;
     }
 
@@ -210,43 +238,48 @@ final class TransactionAdmission {
         if (--permit.decider.unfinishedCount == 0) {
             deciders.remove(permit.digest);
         }
-        permit.window.unfinishedCount--;
         unfinishedCount--;
         unfinishedByteCount -= permit.byteCount;
+        lockQueues.releaseSlots(permit.lockedCustomers, unblockedPermits::add);
     }
 
-    private static boolean tryBeginDrain(Window window) {
-        boolean begins = !window.isDraining && !window.waitingPermits.isEmpty();
-        window.isDraining |= begins;
-        return begins;
-    }
-
-    private void drainWindow(Window window) {
-        for (Permit permit = pollPermit(window); permit != null; permit = pollPermit(window)) {
-            if (permit.isRefused) {
-                permit.listener.handleRefusal(QUEUE_TIMEOUT);
-            } else {
-                permit.listener.handleAdmission(permit);
-            }
-        }
-    }
-
-    /** Returns the next permit to admit or refuse, or ends the drain. */
-    private synchronized @Nullable Permit pollPermit(Window window) {
-        Permit permit = window.waitingPermits.peek();
-        if (permit != null) {
-            long nowNanos = nanoClock.getAsLong();
-            permit.isRefused = nowNanos - permit.stepStartNanos >= maxWaitNanos;
+    /** Adds the permits of {@code window} and of {@link #unblockedPermits} that are admitted or refused now to {@code target}. */
+    private void decideWaiters(Window window, ArrayDeque<Permit> target) {
+        long nowNanos = nanoClock.getAsLong();
+        while (!unblockedPermits.isEmpty()
+                || (!window.waitingPermits.isEmpty()
+                        && (isOverdue(window.waitingPermits.element(), nowNanos) || window.hasFreeSlot(nowNanos)))) {
+            Permit permit = unblockedPermits.isEmpty() ? window.waitingPermits.remove() : unblockedPermits.remove();
+            permit.isRefused = isOverdue(permit, nowNanos);
             if (permit.isRefused) {
                 removePermit(permit);
-                return window.waitingPermits.remove();
-            } else if (window.hasFreeSlot(nowNanos)) {
+            } else {
                 permit.stepStartNanos = nowNanos;
-                window.preparingPermits.add(permit);
-                return window.waitingPermits.remove();
+                permit.window.preparingPermits.add(permit);
+                permit.window.runningCount++;
             }
+            target.add(permit);
         }
-        window.isDraining = false;
-        return null;
+    }
+
+    private boolean isOverdue(Permit permit, long nowNanos) {
+        return nowNanos - permit.stepStartNanos >= maxWaitNanos;
+    }
+
+    /** An admitted transaction can fail at once, as in a closed client, and then admits the next. */
+    private void notifyWithoutRecursion(ArrayDeque<Permit> permits) {
+        ArrayDeque<Permit> outerPermits = PENDING_NOTIFICATIONS.get();
+        if (outerPermits != null) {
+            outerPermits.addAll(permits);
+            return;
+        }
+        PENDING_NOTIFICATIONS.set(permits);
+        try {
+            while (!permits.isEmpty()) {
+                permits.remove().notifyListener();
+            }
+        } finally {
+            PENDING_NOTIFICATIONS.remove();
+        }
     }
 }

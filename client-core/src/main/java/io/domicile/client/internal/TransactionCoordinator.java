@@ -81,22 +81,26 @@ public final class TransactionCoordinator<T> {
             return;
         }
         long startNanos = clock.getMonotonicNanos();
-        admission.requestPermit(parts.getDecider(), parts.computeByteCount(), new TransactionAdmission.Listener() {
-            @Override
-            public void handleAdmission(TransactionAdmission.Permit permit) {
-                new CoordinatedTransaction<>(TransactionCoordinator.this, parts, permit, startNanos, outcome -> {
-                            permit.release();
-                            listener.accept(outcome);
-                        })
-                        .startAttempt();
-            }
+        admission.requestPermit(
+                parts.getDecider(),
+                parts.listLockedCustomers(),
+                parts.computeByteCount(),
+                new TransactionAdmission.Listener() {
+                    @Override
+                    public void handleAdmission(TransactionAdmission.Permit permit) {
+                        new CoordinatedTransaction<>(
+                                        TransactionCoordinator.this, parts, permit, startNanos, outcome -> {
+                                            permit.release();
+                                            listener.accept(outcome);
+                                        })
+                                .startAttempt();
+                    }
 
-            @Override
-            public void handleRefusal(Failure failure) {
-                listener.accept(
-                        new Outcome<>(List.of(), TransactionParts.addPartIndex(failure, parts.parts.size() - 1)));
-            }
-        });
+                    @Override
+                    public void handleRefusal(Failure failure) {
+                        listener.accept(new Outcome<>(List.of(), failure));
+                    }
+                });
     }
 
     /** Waits up to {@code timeoutMillis} until finished transactions have released their locks. No I/O thread may call it. */

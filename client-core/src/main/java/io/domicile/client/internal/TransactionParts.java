@@ -85,6 +85,10 @@ public final class TransactionParts {
         return parts.get(parts.size() - 1).digest();
     }
 
+    List<Digest> listLockedCustomers() {
+        return parts.subList(0, parts.size() - 1).stream().map(Part::digest).toList();
+    }
+
     long computeByteCount() {
         long byteCount = 0;
         for (Part part : parts) {

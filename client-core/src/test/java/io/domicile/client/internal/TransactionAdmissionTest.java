@@ -109,6 +109,37 @@ class TransactionAdmissionTest {
         assertThat(failedPermits).hasSize(40_000 - MERCHANT_SLOT_COUNT);
     }
 
+    @Test
+    void startsATransactionWithSeveralLocksOnceItHasAllTheirSlots() {
+        Digest first = new Digest(1, 1);
+        Digest second = new Digest(2, 2);
+        requestPermits(MERCHANT, LockQueues.SLOTS_PER_CUSTOMER, first);
+        requestPermits(MERCHANT, LockQueues.SLOTS_PER_CUSTOMER, second);
+        List<Permit> holders = List.copyOf(permits);
+        permits.clear();
+        requestPermits(MERCHANT, 2, first, second);
+
+        holders.stream().skip(1).forEach(Permit::release);
+        assertThat(permits).isEmpty();
+        holders.get(0).release();
+        assertThat(permits).hasSize(1);
+        permits.remove().release();
+        assertThat(permits).hasSize(1);
+    }
+
+    @Test
+    void refusesTheOverdueQueueOfALockedCustomerAndThenServesIt() {
+        Digest payer = new Digest(1, 1);
+        requestPermits(MERCHANT, LockQueues.SLOTS_PER_CUSTOMER + 20_000, payer);
+        nowNanos += SECONDS.toNanos(4);
+        requestPermits(MERCHANT, 1, payer);
+
+        permits.remove().release();
+
+        assertThat(refusals).hasSize(20_000);
+        assertThat(permits).hasSize(LockQueues.SLOTS_PER_CUSTOMER);
+    }
+
     /** A decider serves one queue, and is offered three times its capacity for 10 s. */
     @ParameterizedTest
     @CsvSource({"200, 10", "2000, 10", "20000, 10", "20000, 140"})
@@ -145,9 +176,9 @@ class TransactionAdmissionTest {
         return new TransactionAdmission(settings, () -> nowNanos, digest -> (int) digest.high());
     }
 
-    private void requestPermits(Digest decider, int count) {
+    private void requestPermits(Digest decider, int count, Digest... lockedCustomers) {
         for (int index = 0; index < count; index++) {
-            admission.requestPermit(decider, 1, new TransactionAdmission.Listener() {
+            admission.requestPermit(decider, List.of(lockedCustomers), 1, new TransactionAdmission.Listener() {
                 @Override
                 public void handleAdmission(Permit permit) {
                     admissionListener.accept(permit);

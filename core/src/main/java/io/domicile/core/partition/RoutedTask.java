@@ -73,6 +73,11 @@ public abstract class RoutedTask {
         return false;
     }
 
+    /** Returns whether the task prepares a part of a transaction across customers. */
+    protected boolean takesLock() {
+        return false;
+    }
+
     /** Runs the task, or returns false to wait for the customer's next change. */
     protected abstract boolean execute(OwnedCustomer customer);
 

@@ -271,7 +271,7 @@ public final class Router {
 
     private void deferTask(RoutedTask task, Object key) {
         if (tryAdmitWait(task)) {
-            waitList.add(key, () -> resume(task));
+            waitList.add(key, task.takesLock(), () -> resume(task));
         }
     }
 

@@ -12,6 +12,10 @@ public final class WaitList {
     private static final int POLLED_TASK_DIVISOR = 10;
 
     private final Map<Object, List<Runnable>> waiting = new LinkedHashMap<>();
+
+    /** The tasks that would lock their customer. They run after its others, which a queue of transactions would otherwise starve. */
+    private final Map<Object, List<Runnable>> waitingForLock = new LinkedHashMap<>();
+
     private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
     private int size;
     private long runCount;
@@ -26,12 +30,23 @@ public final class WaitList {
     }
 
     void add(Object key, Runnable task) {
-        waiting.computeIfAbsent(key, _ -> new ArrayList<>()).add(task);
+        add(key, /* takesLock= */ false, task);
+    }
+
+    void add(Object key, boolean takesLock, Runnable task) {
+        (takesLock ? waitingForLock : waiting)
+                .computeIfAbsent(key, _ -> new ArrayList<>())
+                .add(task);
         size++;
     }
 
     void wake(Object key) {
-        List<Runnable> tasks = waiting.isEmpty() ? null : waiting.remove(key);
+        wakeTasks(waiting, key);
+        wakeTasks(waitingForLock, key);
+    }
+
+    private void wakeTasks(Map<Object, List<Runnable>> tasksByKey, Object key) {
+        List<Runnable> tasks = tasksByKey.isEmpty() ? null : tasksByKey.remove(key);
         if (tasks != null) {
             ready.addAll(tasks);
         }
@@ -42,7 +57,12 @@ public final class WaitList {
      * exactly when the loop is needed to restore a quorum.
      */
     public void wakeForPolling() {
-        waiting.values().removeIf(tasks -> {
+        wakeForPolling(waiting);
+        wakeForPolling(waitingForLock);
+    }
+
+    private void wakeForPolling(Map<Object, List<Runnable>> tasksByKey) {
+        tasksByKey.values().removeIf(tasks -> {
             List<Runnable> polled = tasks.subList(
                     0, Math.min(tasks.size(), Math.max(MIN_POLLED_TASK_COUNT, tasks.size() / POLLED_TASK_DIVISOR)));
             ready.addAll(polled);

@@ -46,13 +46,20 @@ public final class HotCustomers {
 
         private boolean runNextRequest() {
             WaitingRequest request = waitingRequests.remove();
-            scheduler.multiplyStepCost(request.isWrite() ? WRITE_COST_FACTOR : 1);
+            scheduler.multiplyStepCost(request.costFactor());
             request.action().accept(clock.getNowMillis() - request.queuedMillis());
+            selectWorkClass();
             return !waitingRequests.isEmpty();
+        }
+
+        void selectWorkClass() {
+            if (!waitingRequests.isEmpty()) {
+                task.setWorkClass(waitingRequests.element().workClass());
+            }
         }
     }
 
-    private record WaitingRequest(long queuedMillis, boolean isWrite, LongConsumer action) {}
+    private record WaitingRequest(long queuedMillis, WorkClass workClass, int costFactor, LongConsumer action) {}
 
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -108,7 +115,14 @@ public final class HotCustomers {
                 || (oldest != null && nowMillis - oldest.queuedMillis() >= MAX_WAIT_MILLIS)) {
             return false;
         }
-        slot.waitingRequests.add(new WaitingRequest(nowMillis, request.isWrite(), action));
+        boolean isSmallDecide =
+                request.getPart().hasDecide() && request.getEncoded().getLength() < MIN_EXACT_BYTES;
+        slot.waitingRequests.add(
+                isSmallDecide
+                        ? new WaitingRequest(nowMillis, WorkClass.HOT_DECIDERS, 1, action)
+                        : new WaitingRequest(
+                                nowMillis, WorkClass.HOT_CUSTOMERS, request.isWrite() ? WRITE_COST_FACTOR : 1, action));
+        slot.selectWorkClass();
         slot.task.wakeTask();
         return true;
     }

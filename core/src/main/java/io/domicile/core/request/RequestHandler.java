@@ -365,6 +365,11 @@ public final class RequestHandler {
         }
 
         @Override
+        protected boolean takesLock() {
+            return request.getPart().hasPrepare();
+        }
+
+        @Override
         protected boolean readsOnlyRecords() {
             return !request.isWrite() && (request.hasTransaction() || request.hasScan());
         }

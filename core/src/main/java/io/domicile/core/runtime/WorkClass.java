@@ -10,6 +10,11 @@ public enum WorkClass {
 
     /** The requests of customers who would otherwise take most of the loop. */
     HOT_CUSTOMERS(0.15),
+    /**
+     * Their small decides, for which other customers are locked. The share serves about 20,000 per second on a busy loop, which is
+     * twice the rate at which a customer becomes hot.
+     */
+    HOT_DECIDERS(0.35),
 
     /** The loop's part of checkpoints, purges and cleaning. */
     STORE_MAINTENANCE(0.08),
