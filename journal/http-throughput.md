@@ -70,6 +70,6 @@ The rows are not comparable. In the profile of the first, with batches of 128, a
 
 On an idle machine at `6cbd253e`, a read cost 24.6 µs in a batch of 128, and 57.5 µs in one of 16. A profile at 350,000 reads/s had 50% in the HTTP threads, 10% in
 the shards' work, and 36% in shards that spun. A shard spins from 20,000 requests/s, but 128 calls of a batch arrive together, and wait for an HTTP thread that sleeps anyway.
-So requests of the nodes' own clients no longer count. Applied entries still do.
+So requests of the nodes' own clients no longer count. Applied entries still do. One run on the idle machine then took 14.8 µs per read, at 680,000 reads/s.
 
 Not built: writing `value_base64` without Jackson's search for characters to escape. Both strings of a value take 8% of that profile.

@@ -81,7 +81,45 @@ Each is one run, in which the shards waited for a core more than twice as long a
 
 Two further changes come from a profile at 6,000/s with one shard:
 
-| Change | Cost before |
+| Change | Effect |
 |---|---|
-| A direct-mapped cache in front of the trees of due work | 3.6% of the shards' time, and 6% under overload |
-| The agent leaves decisions of the last 250 ms to their clients | A merchant always has open decisions, so the agent repeated up to 256 resolves per round. |
+| A direct-mapped cache in front of the trees of due work | The index fell from 3.6% to 1.3% of the shards' time. |
+| The agent leaves decisions of the last 250 ms to their clients | A merchant always has open decisions, so the agent repeated up to 256 resolves per round. Not timed. |
+
+## A hot payee starved
+
+With those changes and six shards per node, an idle machine no longer collapsed, but served the merchant only 6,170 payments/s, from before the region loss on.
+Earlier, with six shards and none of the changes, the merchant had collapsed within 20 s.
+
+At 10,000 writes/s a customer is hot. Its requests then got 15% of the loop, charged threefold, and the spare time of cycles that were less than half full. A decide takes
+17 µs, so a loop that was half busy served about 3,000/s and slept. That is less than the rate at which a customer stops being hot.
+
+Wrong guess: the merchant's checkpoints lagged, since the failure came late in the runs. Its shard's unsaved changes stayed level at about 110 MB.
+
+| Option | Judgement |
+|---|---|
+| A higher threshold | Not built. The backlog after a region loss would cross it, and the customer would never recover. |
+| Decides bypass the hot queue | Not built. An overloaded merchant would delay all customers of its shard. |
+| A share of 35% for small decides, charged once | Chosen. Other hot requests keep their share. |
+
+10,000 purchases/s and 3,000 transfers/s ran for 60 s on a machine with a load average of 70, once before and once after. The goodput rose from 11,037/s to 12,989/s, and the misses
+fell from 92,284 to 0. The second build also had the changes of the next section. The effect on other customers beside an overloaded merchant is not measured.
+
+## Convoys on hot payers
+
+An independent run had 25 transactions/s of 2 to 5 parts among 16 customers. After an outage, 7,000 repeated calls never drained, and ordinary writes of those customers failed too.
+A transaction held one lock while it queued for another, until the first timed out. An ordinary write queued behind every earlier prepare.
+
+| Change | In `TransactionConvoyTest` |
+|---|---|
+| A client lets two transactions compete for a lock | 31 of 1,000 conflicting transactions commit before their timeout, instead of 11. |
+| One, if it has several locks | 44. The others are refused unsent. |
+| A released lock wakes prepares last | A write returns before 10 of 20 queued payments, instead of after 15. |
+
+Each client has its own limit, so hundreds of clients can still queue for one lock.
+
+## What bounds the CPU time
+
+A payment takes 4.6 times the CPU time of a one-customer payment, and **the minimum of 3.5 is missed.** It has four entries with 13 mutations against one with three.
+The profile is flat: parsing the work in headers, its lookup in the store, and decoding the steps are about 3% each. Only removing the forget could close
+much of the gap. Delaying it until the payee's next change would help only with few customers. Using the link as the decision needs another way to drain before a move or an erasure. Neither is built.
