@@ -92,7 +92,7 @@ With those changes and six shards per node, an idle machine no longer collapsed,
 Earlier, with six shards and none of the changes, the merchant had collapsed within 20 s.
 
 At 10,000 writes/s a customer is hot. Its requests then got 15% of the loop, charged threefold, and the spare time of cycles that were less than half full. A decide takes
-17 µs, so a loop that was half busy served about 3,000/s and slept. That is less than the rate at which a customer stops being hot.
+17 µs, so a loop that is half busy serves about 3,000/s by calculation, and sleeps. That is less than the rate at which a customer stops being hot.
 
 Wrong guess: the merchant's checkpoints lagged, since the failure came late in the runs. Its shard's unsaved changes stayed level at about 110 MB.
 
