@@ -90,8 +90,18 @@ class RecordCacheTest {
         }
     }
 
+    /** The JVM allocates on a thread when it links or compiles code. Only the store's allocations recur at the same step. */
     @Test
     void answersAfterAWriteAndACheckpointWithoutAllocation() {
+        List<Integer> recurringSteps = listAllocatingSteps();
+        recurringSteps.retainAll(listAllocatingSteps());
+        recurringSteps.retainAll(listAllocatingSteps());
+
+        assertThat(recurringSteps).as("only the step that fills the cache").containsExactly(1);
+    }
+
+    private List<Integer> listAllocatingSteps() {
+        List<Integer> allocatingSteps = new ArrayList<>();
         openStores(1 << 20);
         Digest digest = DIGESTS.getFirst();
         Slice balanceKey = Slice.copyOf(ByteString.copyFromUtf8("balance"));
@@ -124,12 +134,12 @@ class RecordCacheTest {
             assertThat(foundAbsentKey).isFalse();
             assertThat(record.getVersion()).isEqualTo(step);
             assertThat(visitedCount[0]).isEqualTo(Math.min(step, 11));
-            // The first step fills the cache, and the second links the code of a hit.
-            assertThat(step > 2 ? allocatedBytes : 0)
-                    .as("bytes allocated at step %d", step)
-                    .isZero();
+            if (allocatedBytes > 0) {
+                allocatingSteps.add(step);
+            }
         }
         assertThat(store.getCacheCounts()).isEqualTo(new RecordStore.CacheCounts(19 * 3, 3, 0));
+        return allocatingSteps;
     }
 
     private void openStores(int capacityBytes) {
