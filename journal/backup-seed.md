@@ -32,14 +32,17 @@ accepts its own unfinished directory, since deleting the files would leave conte
 ## Under `bank` load
 
 Two runs at `e1fe4c8d` had nine nodes, three agents, 30,000 customers and 6,000 operations/s on four busy cores. `eu`'s agent was killed, and `feed read` recorded the feed.
-Then all disks of `eu` were wiped, and the runbook was followed. `audit` found nothing after either.
+Then all disks of `eu` were wiped, and the runbook was followed, but without receipts or audit logs, which `region recover` does not require while the other
+jurisdictions serve. `audit` found nothing after either. The first run was short of CPU time: it missed 55,069 requests and the latency limits.
 
 | Run | Feed against an export before the wipe | Feed at the restore point against an export after the restore |
 |---|---|---|
-| With moves and a region loss; wiped after the load, and restored to a time within it | 11,832 customers and 443,050 records were equal. `bench --feed` had no violation. | No customer was missing or extra, and 32 differed. The six that were printed had arrived after that time. A seed gives those their first complete state; it counted 59. |
-| Killed and wiped under load, and restored to the latest point | | No common customer differed, once three arrivals were compared with a state up to 280 ms later. The feed's reader was killed too, and had 2 customers more and 9 others fewer; they were not traced. |
+| With 10 moves/s, a region loss, and a second kill of the agent during that loss; wiped after the load, and restored to a time within it | 11,832 customers and 443,050 records were equal. `bench --feed` had no violation in 174,141 changes; moves erased 265 more unread. | No customer was missing or extra, and 4,690 had changed since that time. All residents of that time were equal. Of 59 later arrivals, 32 had a state of their history up to 634 ms after the reader's snapshot, because the agent completed its own later. |
+| With 30 moves/s; killed and wiped under load, and restored to the latest point | | No common customer differed, once three arrivals were compared with a state up to 280 ms later. Two of those had arrived before the restore point. The feed's reader was killed too, and had 2 customers more, who were then listed in `us` and `br`. It lacked 9 others, probably inbound moves that finished after the recovery; they were not traced. |
 
 After the second run the three jurisdictions listed 29,993 customers, none twice, and 7 were quarantined. That fits the rule that a customer who arrived within the backup's lag is `lost`.
+Such a customer loses all its records, not only those of the lag: the source and its backup erase without waiting for the destination's backup. While the
+destination's agent is down, no arrival there is in any backup. Making that erasure wait would close the gap, and add the backup's lag to `done`. It is not built.
 
 ## Speed
 

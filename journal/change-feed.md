@@ -59,17 +59,34 @@ Cuts wait for the partition with the lowest time. In seed 143, two partitions on
 
 ## Storing a value once per extent
 
-A program wrote payments straight into one store: 9,000 customers, each written every 10 s of simulated time, for 1,200 s. The figures are bytes that the store wrote per
-change, for one replica and without the log. Each row is one run.
+A throwaway driver applied the write mix of `bank` to one store, without pacing or purges: 9,000 customers with Zipf 0.7, written every 10 s of simulated time on average,
+segments of 1 MiB, and a retention of 900 s. The figures are bytes that the store wrote per change, for one replica and without the log, which adds about 800.
+A journal record had 338 B on average, or 83 B without its values. Each row is one run of a prototype.
 
-| Design | Up to 360 s | From 360 to 1,200 s |
+| Design | From 60 to 360 s | From 360 to 1,200 s |
 |---|---|---|
 | No feed | 576 | 1,064 |
 | The journal as it is | 1,936 | 3,282 |
 | Journal records do not count as shadowed | 1,432 | 3,133 |
-| They also refer to equal values in their extent (`47de7b45`) | 1,098 | 2,435 |
+| They also refer to equal values in their extent | 1,098 | 2,435 |
 | A journal without values, as a lower bound | 712 | 1,410 |
 
-The best real design removes 62% of the feed's extra bytes at first, and 38% later. So the 47% of a run of 30 s understate the lasting cost, which the merges of the journal set.
+A second series had 4,500 customers, and ran until the journal had been expiring for 1,400 s:
+
+| Design | From 60 to 360 s | To 1,200 s | To 2,400 s | Files at the end, MiB |
+|---|---|---|---|---|
+| No feed | 565 | 1,013 | 1,386 | 308 |
+| The journal as it is | 1,953 | 3,061 | 3,897 | 606 |
+| Only references to equal values | 1,438 | 2,502 | 3,395 | 552 |
+| Only counted as shadowed once the customer's oldest journal record has expired | 1,433 | 2,961 | 3,896 | 599 |
+| Both, as later built in `47de7b45` | 1,090 | 2,325 | 3,410 | 537 |
+| References, and never counted as shadowed | 1,088 | 2,320 | 3,123 | 650 |
+
+With the log, today's feed therefore about doubles the device bytes of a long run, by extrapolation. **Wrong guess:** that the second copy is the cost. It is 338 B, or about 25%, which is the
+least that any second copy costs. Merges and cleaning then write it four to seven times over.
+
+The best real design removes 62% of the feed's extra bytes at first, 38% later, and 19% once the journal expires. So the 47% of a run of 30 s understate the lasting cost, which the merges of the journal set.
 Extrapolated, that design stays above the limit of 20%. It changes the format of extents, and had run neither in the simulator nor on a cluster, so `2a82ebb3` removed it.
-Serving changes from the retained log is still not built.
+Serving changes from the retained log is still not built. By calculation it would miss the limit in this benchmark too. Until the retention has passed, each log segment is new and is zeroed
+first, which doubles the log's bytes. After that, each move overwrites a block of 4 KiB for each of the customer's 90 retained entries: about 400 B per write and replica at 500,000 customers,
+but 3 B at 60 M.
