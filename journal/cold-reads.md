@@ -41,6 +41,17 @@ record cache does not read ahead while the page cache misses. These changes were
 With 14.5 GB in 3.6 GB, the p99 is now 7.6 and 15 ms at 8,000 operations/s; load threads wait 3.2 cores for 0.8 that they use.
 On 18 cores, with the page cache evicted instead of limited, 30,000 operations/s passed with 2.8 and 7.1 ms.
 
+## Version 0.4.0 on an idle machine
+
+The [manual](../docs/performance.md#data-larger-than-memory) has two runs at 20,000 operations/s, of `e1fe4c8d` and, on more cores, `d33f071c`. Cold reads kept the limits in both: the p99 of `eu`'s regions was
+3.6 to 3.7 ms for reads and 7.6 to 7.8 for writes. **Both failed** the write p99 of `br-3`, which is the third slowest of about 200 writes. The other five regions abroad had 4.4 to 6.3 ms in the second run.
+
+We guessed that too few cores caused the first failure, and the second refuted that. The cause is not traced. Both values are `br-3`'s round trip of 10 ms plus an ordinary write,
+so about 1% of such writes may wait for a second consensus round. That would stay within the limit in regions 1 and 2, whose round trip is 4 ms.
+
+A JVM reads its cgroup's limit at its start, so each node was started again with `local restart` from inside its cgroup. The generator needs a limit too: its byte searches would
+cache the nodes' files at its own expense.
+
 ## What went wrong
 
 - The simulator's disk reports a miss at a fixed interval. Two of its seeds then failed liveness: on a slow disk, 32 rounds

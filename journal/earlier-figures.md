@@ -175,3 +175,41 @@ java -Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseZGC -XX:+UseCompactObjectHeaders 
   -cp "storage/target/classes:storage/target/test-classes:$(cat storage/target/classpath)" \
   io.domicile.storage.segment.SegmentStoreBenchmark /tmp/new-directory bank 20000 20
 ```
+
+## Many machines in 0.1.0
+
+The machines are AMD EPYC virtual machines on shared hosts. Their network adds a round trip of 2-3 ms, which is not in the floor.
+**No load kept the latency limits on them.** The [journal](scaling.md) has the commands and the failed runs.
+
+| 2-core servers, with G1 | Sustained operations/s | Of linear (target 80%) |
+|---|---|---|
+| 9 (nine clusters) | 140,000 to 260,000; median 160,000 | |
+| 27 (three clusters) | 420,000; 420,000; 480,000 | 88% |
+| 81 (two runs) | 900,000; 900,000 | **62%** |
+
+*Sustained* means at least 97% answered and no miss. The slowest machine bounds a cluster.
+
+One run at full size used 57 servers of 8 cores and 32 GiB, 60 M customers and about 1.98 B records. **Values were shrunk to
+16 bytes**, and files were not searched. It answered 2,398,030 of 2,400,000 operations/s with no violation, and a silent
+region with 8 M homes stalled writes for 1,318 ms. **It did not pass:** the read p50 was 19 ms over the floor, and when the region
+returned, catch-up took 79 s, writes stalled for up to 14 s, and 0.08% of the requests were missed.
+
+### Sizing
+
+For 60 M customers and 2.4 M operations/s, split 40/35/25. This size carried the rate in the run above. **No size is known
+to keep the latency limits at that rate.**
+
+| | `eu` | `us` | `br` | Basis |
+|---|---|---|---|---|
+| Nodes per region | 8 | 6 | 5 | Measured |
+| Customers per node | 3.0 M | 3.5 M | 3.0 M | Computed |
+| Operations/s per node | 40,000 | 47,000 | 40,000 | Measured |
+
+| Per node | Provision | Basis |
+|---|---|---|
+| Cores | 8 | Measured: 3.0 to 5.2 in use, with four shards |
+| Heap | 12 GiB | Measured: 2.5 to 4.6 GiB live, of which the index, now outside the heap, had about 0.7 |
+| `memory_mib` | 300 per million customers, and at least 2,048 | Extrapolated: half of it holds an [index](../docs/storage.md#index) of 150 B per customer. Small customers take 86 B. |
+| Memory | 64 GiB | Extrapolated: the page cache should hold about 37 to 43 GB of data, at 10 KiB per customer |
+| Disk | Twice the contents, plus ledger growth; about 90 MB/s of writes | Extrapolated |
+| Network | About 45 MB/s sent | Extrapolated |
