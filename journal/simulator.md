@@ -108,5 +108,6 @@ Seeds 7,001 to about 28,000 at `eae34b58` had seven failures. Four were bugs of 
   the one node by which the operator recognized that, so it kept asking to replace a running region. The product rightly refused. The operator now remembers the restart.
 - **Seed 12244 at `cfdd77a8` (`LIVENESS`).** An order named a former host in a run without catalog agents. Such a node signs its release under the first map of
   the new incarnation, which only an agent writes. In these runs the operator now installs that map, once per process.
+- **Seed 8306 at `c9e31781`.** A failed read during the poll for due transactions ended the run. It now stops the node, as on the real loop.
 
 Dropping a removed node's disk from the order was rejected on paper: a release covers one partition, and the reports do not tell a drained node from one removed as dead.

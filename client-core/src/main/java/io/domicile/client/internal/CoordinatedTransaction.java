@@ -93,6 +93,13 @@ final class CoordinatedTransaction<T> {
                 .setMinTime(minPrepareTime)
                 .setTimeoutMillis(intentTimeoutMillis)
                 .setTakesOnlyLock(deciderIndex == 1)
+                .addAllParticipantDigests(
+                        deciderIndex == 1
+                                ? List.of()
+                                : Digest.splitHalves(transaction.parts.stream()
+                                        .limit(deciderIndex)
+                                        .map(Part::digest)
+                                        .toList()))
                 .build();
         List<Reply<T>> replies = new ArrayList<>(Collections.nCopies(deciderIndex, null));
         AtomicInteger remainingCount = new AtomicInteger(deciderIndex);

@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  */
 public final class TransactionAuditor {
     /**
-     * A transaction that is applied at one customer and missing at others.
+     * A transaction that is applied at one customer and missing at others. Each surviving part yields an equal result.
      *
-     * @param customers those that are known to have taken part
+     * @param customers those that have taken part
      * @param missingCustomers those of them that lack their part
      */
     public record PartialTransaction(long decisionTime, List<Digest> customers, List<Digest> missingCustomers) {}
@@ -69,10 +69,13 @@ public final class TransactionAuditor {
                         .toList())
                 .thenApply(answers -> new PartialTransaction(
                         link.getDecisionTime(),
-                        Stream.concat(Stream.of(digest), counterparts.stream()).toList(),
+                        Stream.concat(Stream.of(digest), counterparts.stream())
+                                .sorted()
+                                .toList(),
                         IntStream.range(0, answers.size())
                                 .filter(index -> answers.get(index).getLacksLink())
                                 .mapToObj(counterparts::get)
+                                .sorted()
                                 .toList()));
     }
 

@@ -32,6 +32,7 @@ import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -158,7 +159,7 @@ public final class ControlExecutor {
                 && Customers.isResident(customer.getPlacement())
                 && customer.readLatestRecord(intentKey, record)) {
             Works.raiseCommitTime(header, resolve.getDecisionTime());
-            applyIntent(work.getIntent(), resolve.getDecisionTime());
+            applyIntent(customer, work.getIntent(), resolve.getDecisionTime());
         } else {
             encoder.writeSystemRecord(mutationWriter, header, intentKey, null);
             // A recovery can lose this abort, and commit the intent. So no other write may get its version.
@@ -169,7 +170,7 @@ public final class ControlExecutor {
     }
 
     /** Applies and deletes the intent in {@link #record}, which has the version of the prepare's result. */
-    private void applyIntent(Intent intent, long decisionTime) {
+    private void applyIntent(OwnedCustomer customer, Intent intent, long decisionTime) {
         long version = record.getVersion();
         long nextVersion = header.getVersion() + 1;
         for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
@@ -196,11 +197,19 @@ public final class ControlExecutor {
                 .setDecisionTime(decisionTime)
                 .build();
         encoder.finishCommittedPart(
-                mutationWriter,
-                header,
-                part,
-                List.of(intent.getDeciderDigestHigh(), intent.getDeciderDigestLow()),
-                header.getVersion() == nextVersion);
+                mutationWriter, header, part, listCounterparts(customer, intent), header.getVersion() == nextVersion);
+    }
+
+    /** Returns the halves of the digests of the decider and of the other participants. */
+    private static List<Long> listCounterparts(OwnedCustomer customer, Intent intent) {
+        List<Long> decider = List.of(intent.getDeciderDigestHigh(), intent.getDeciderDigestLow());
+        if (intent.getParticipantDigestsCount() == 0) {
+            return decider;
+        }
+        List<Digest> digests = new ArrayList<>(Digest.joinHalves(decider));
+        digests.addAll(Digest.joinHalves(intent.getParticipantDigestsList()));
+        digests.remove(customer.getDigest());
+        return Digest.splitHalves(digests);
     }
 
     private boolean answerInquiry(OwnedCustomer customer, Inquire inquiry, Consumer<Response.Builder> responder) {

@@ -88,6 +88,7 @@ public final class PartExecutor {
                     .setTransactionId(part.getId())
                     .setDeciderDigestHigh(prepare.getDeciderDigestHigh())
                     .setDeciderDigestLow(prepare.getDeciderDigestLow())
+                    .addAllParticipantDigests(prepare.getParticipantDigestsList())
                     .setPrepareTime(header.getCommitTime())
                     .setPartCount(part.getPartCount())
                     .setDueTime(medianTime + TimeUnit.MILLISECONDS.toMicros(prepare.getTimeoutMillis())));

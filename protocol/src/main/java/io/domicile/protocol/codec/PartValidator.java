@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.Prepare;
 import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionPart;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the fields of a request that belong to a transaction across customers. */
@@ -67,16 +68,20 @@ final class PartValidator {
         return isTime(prepare.getMinTime())
                 && prepare.getTimeoutMillis() >= Limits.MIN_INTENT_TIMEOUT_MILLIS
                 && prepare.getTimeoutMillis() <= Limits.MAX_INTENT_TIMEOUT_MILLIS
-                && !Digest.isCatalog(prepare.getDeciderDigestHigh(), prepare.getDeciderDigestLow());
+                && !Digest.isCatalog(prepare.getDeciderDigestHigh(), prepare.getDeciderDigestLow())
+                && areValidParticipants(prepare.getParticipantDigestsList());
     }
 
     private static boolean isValid(Decide decide) {
-        int halfCount = decide.getParticipantDigestsCount();
         return isTime(decide.getBallot())
                 && isTime(decide.getMaxPrepareTime())
-                && halfCount % 2 == 0
-                && halfCount / 2 < Limits.MAX_PARTS
-                && !Digest.joinHalves(decide.getParticipantDigestsList()).contains(Digest.MAX);
+                && areValidParticipants(decide.getParticipantDigestsList());
+    }
+
+    private static boolean areValidParticipants(List<Long> halves) {
+        return halves.size() % 2 == 0
+                && halves.size() / 2 < Limits.MAX_PARTS
+                && !Digest.joinHalves(halves).contains(Digest.MAX);
     }
 
     private static boolean isTime(long time) {

@@ -5,6 +5,7 @@ import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ControlResult;
 import io.domicile.protocol.wire.Request;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -51,10 +52,17 @@ final class SimulatedWorkAgent {
         for (int index = 0; index < agents.size() && !node.skipsWorkRounds; index++) {
             SimulatedShard shard = node.findShard(index);
             if (shard != null) {
-                agents.get(index)
-                        .startWork(
-                                shard.shard.pollDueCustomers(agents.get(index).getFreeTaskCount()));
+                startWork(agents.get(index), shard);
             }
+        }
+    }
+
+    /** The poll reads headers on the shard's loop, so a failed read stops the process. */
+    private void startWork(WorkAgent agent, SimulatedShard shard) {
+        try {
+            agent.startWork(shard.shard.pollDueCustomers(agent.getFreeTaskCount()));
+        } catch (UncheckedIOException e) {
+            node.handleFatalError(e);
         }
     }
 

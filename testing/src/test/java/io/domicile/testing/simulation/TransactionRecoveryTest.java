@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionPart;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,30 @@ class TransactionRecoveryTest {
             }
             assertThat(transfers.readBalance(transfers.payer)).isEqualTo(lostHome == PAYER_HOME ? 95 : 85);
             assertThat(transfers.readBalance(transfers.payee)).isEqualTo(lostHome == PAYEE_HOME ? 5 : 15);
+        });
+    }
+
+    /** Only the payer's part survives, so only its link can name the second payee. */
+    @Test
+    void findsAllCustomersIfDeciderAndAnotherPartAreLost() {
+        runWithTwoHomes(transfers -> {
+            Customer secondPayee = transfers.script.neighbors.getFirst();
+            cutSurvivorFrom(transfers.script, PAYEE_HOME);
+            CompletableFuture<Object> outcome = new CompletableFuture<>();
+            transfers.coordinator.transactAcross(
+                    List.of(transfers.payer, secondPayee, transfers.payee),
+                    List.of(
+                            TransferScript.createAdd(transfers.payer, -20).build(),
+                            TransferScript.createAdd(secondPayee, 10).build(),
+                            TransferScript.createAdd(transfers.payee, 10).build()),
+                    outcome::complete);
+            transfers.script.waitUntil(outcome::isDone);
+            recoverFromSurvivor(transfers.script);
+
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .singleElement()
+                    .satisfies(found -> assertThat(found.missingCustomers())
+                            .containsExactlyInAnyOrder(secondPayee.digest(), transfers.payee.digest()));
         });
     }
 
