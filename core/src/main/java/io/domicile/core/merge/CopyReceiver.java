@@ -218,6 +218,7 @@ final class CopyReceiver {
         }
         prefetchParts(parts);
         CopyRequest request = sent.request();
+        RequestedCustomers.prefetchCustomers(request, answeredCount, answeredCount + parts.size(), store);
         int customerCount = RequestedCustomers.countCustomers(request);
         for (BatchDecoder.Part part : parts) {
             if (answeredCount == customerCount || !importPart(sent, part.chunk(), part.mutations())) {

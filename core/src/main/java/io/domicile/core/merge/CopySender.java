@@ -222,6 +222,7 @@ final class CopySender {
         int metadataBytes = 0;
         int scanCount = 0;
         do {
+            extentReads.prefetchCustomers(request, nextCustomerIndex);
             CustomerChunk chunk = readChunkOrDamage(request)
                     .setExhausted(request.getCheckExhaustion() && isExhausted(request, nextCustomerIndex, uncommitted))
                     .build();

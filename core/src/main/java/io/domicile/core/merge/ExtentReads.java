@@ -11,6 +11,7 @@ import java.util.BitSet;
 final class ExtentReads {
     private static final int MAX_READ_COUNT = 4;
     private static final int MAX_CUSTOMERS_PER_READ = 256;
+    private static final int PREFETCH_COUNT = 32;
 
     /** Up to this size, all extents cost less than a delta, which the sender must scan for and the receiver must merge. */
     private static final int MAX_BYTES_INSTEAD_OF_DELTA = 2 << 10;
@@ -59,6 +60,7 @@ final class ExtentReads {
         while (endIndex < RequestedCustomers.countCustomers(request)
                 && read.customerCount < MAX_CUSTOMERS_PER_READ
                 && totalBytes < chunkBytes) {
+            prefetchCustomers(request, endIndex);
             int maxBytes = RequestedCustomers.findBase(request, endIndex) != null ? maxBytesWithBase : chunkBytes;
             int byteCount = read.batch.addCustomer(RequestedCustomers.getDigest(request, endIndex++), maxBytes);
             read.selectedCustomers.set(read.customerCount++, byteCount > 0);
@@ -71,6 +73,13 @@ final class ExtentReads {
                 read.isComplete = true;
                 onRead.run();
             });
+        }
+    }
+
+    /** The caller visits the customers in order, and passes the index of each, so that their cache misses overlap. */
+    void prefetchCustomers(CopyRequest request, int index) {
+        if (index % PREFETCH_COUNT == 0) {
+            RequestedCustomers.prefetchCustomers(request, index, index + PREFETCH_COUNT, store);
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class IndexPage {
     /** A changed customer adds its whole bucket to a reply, and every bucket adds 8 bytes to a request. */
-    static final int CUSTOMERS_PER_BUCKET = 8;
+    static final int CUSTOMERS_PER_BUCKET = 2;
 
     private static final int ENVELOPE_BYTES = 2 << 10;
     private static final int CHUNK_BYTES_PER_CUSTOMER = 128;
@@ -42,7 +42,7 @@ final class IndexPage {
     }
 
     static int getBucket(IndexEntry entry, int bucketCount) {
-        return Math.floorMod(entry.digest().low(), bucketCount);
+        return (int) Math.unsignedMultiplyHigh(entry.digest().low(), bucketCount);
     }
 
     List<IndexEntry> getEntries() {

@@ -5,6 +5,8 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CopyRequestOrBuilder;
 import io.domicile.protocol.wire.DeltaBase;
+import io.domicile.storage.RecordStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the customers of a {@link CopyRequest}, without an object for each. */
@@ -50,6 +52,15 @@ public final class RequestedCustomers {
             }
         }
         return false;
+    }
+
+    /** Loads the index entries of the customers from {@code fromIndex} to {@code toIndex}, or to the last, into the CPU cache. */
+    static void prefetchCustomers(CopyRequest request, int fromIndex, int toIndex, RecordStore store) {
+        long[] digestHighs = new long[Math.min(toIndex, countCustomers(request)) - fromIndex];
+        for (int offset = 0; offset < digestHighs.length; offset++) {
+            digestHighs[offset] = request.getDigestHalves(DIGEST_HALF_COUNT * (fromIndex + offset));
+        }
+        store.prefetchHeaders(LongArrayList.wrap(digestHighs));
     }
 
     static Digest getDigest(CopyRequestOrBuilder request, int index) {

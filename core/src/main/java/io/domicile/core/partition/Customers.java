@@ -160,8 +160,8 @@ public final class Customers {
 
     /** Returns null unless this replica can import a delta. The header of a staged copy does not bound its versions. */
     public @Nullable DeltaBase findDeltaBase(Digest digest) {
-        CustomerHeader header = getHeader(digest);
-        if (!isResident(header) || !store.acceptsDelta(digest)) {
+        HeaderView header = readStoredHeader(digest);
+        if (!isResident(header.getPlacement()) || !store.acceptsDelta(digest)) {
             return null;
         }
         return DeltaBase.newBuilder()
@@ -295,7 +295,7 @@ public final class Customers {
 
     boolean beginImport(Digest digest, int generation) {
         discardImport(digest);
-        if (generation < getHeader(digest).getGeneration() || isRewriting(digest)) {
+        if (generation < readStoredHeader(digest).getGeneration() || isRewriting(digest)) {
             return false;
         }
         imports.put(digest, new OpenImport(generation, store.beginImport(digest, generation), false));
@@ -465,6 +465,12 @@ public final class Customers {
                 .forEach(this::forgetRecords);
         imports.keySet().stream().filter(inRange).sorted().toList().forEach(this::discardImport);
         store.removeCustomers(first, last);
+    }
+
+    /** Like {@link #getHeader}, without an allocation. The result is valid until the next read of a header. */
+    private HeaderView readStoredHeader(Digest digest) {
+        readHeader(digest.high(), digest.low(), storedHeader);
+        return storedHeader;
     }
 
     private <T extends ChangeObserver> T addObserver(Digest digest, T observer) {

@@ -6,7 +6,9 @@ import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ public final class ImportWriter implements Job {
     /** More waiting imports would outlive a young collection, which then copies them. */
     private static final int MAX_WAITING_STEPS = 4;
 
+    private static final int PREFETCH_COUNT = 32;
+
     private final Storage storage;
     private final Flusher flusher;
     private final Cleaner cleaner;
@@ -32,8 +36,13 @@ public final class ImportWriter implements Job {
     /** By the order of {@link #customers}. */
     private final LongArrayFIFOQueue byteCounts = new LongArrayFIFOQueue();
 
+    private final LongArrayList prefetchedDigestHighs = new LongArrayList();
     private long waitingBytes;
     private long takenCount;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchCustomers}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     public ImportWriter(Storage storage, Flusher flusher, Cleaner cleaner) {
         this.storage = storage;
@@ -68,6 +77,9 @@ public final class ImportWriter implements Job {
 
     /** Removes the first customer, whom the caller flushes. */
     public Customer takeCustomer() {
+        if (takenCount % PREFETCH_COUNT == 0) {
+            prefetchCustomers();
+        }
         Customer customer = customers.remove();
         waitingBytes -= byteCounts.dequeueLong();
         takenCount++;
@@ -91,6 +103,20 @@ public final class ImportWriter implements Job {
         }
         List<Changes> changes = flusher.freezeBatches(cursor, stepBytes, BATCHES_PER_STEP);
         return () -> flusher.writeChanges(changes);
+    }
+
+    /** The next customers have left the CPU cache since their installation. In one loop, their misses overlap. */
+    private void prefetchCustomers() {
+        long sum = 0;
+        prefetchedDigestHighs.clear();
+        for (Iterator<Customer> iterator = customers.iterator();
+                iterator.hasNext() && prefetchedDigestHighs.size() <= PREFETCH_COUNT; ) {
+            Customer customer = iterator.next();
+            sum += ChangeBuffer.estimatePendingBytes(customer) + customer.extents.length;
+            prefetchedDigestHighs.add(customer.digestHigh);
+        }
+        prefetchSink = sum;
+        storage.index().prefetchEntries(prefetchedDigestHighs);
     }
 
     /** The customers up to the first one with whom the step would take the space of purges or of the cleaner. */
