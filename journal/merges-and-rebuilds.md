@@ -20,7 +20,7 @@ Only the chosen options were built.
 
 ## Measurements
 
-Each row is one run with heaps of 2 GiB, on a shared machine with a load of 20 to 47 on 32 cores. **Neither 300,000 customers/s nor 500 MB/s is shown.**
+Each row is one run with heaps of 2 GiB, on a shared machine with a load of 20 to 47 on 32 cores. [The benchmark's layout](#on-20-cores) came later.
 
 `scale-rebuild` ran only with the first row's code, on 9 + 2 cores with a profiler: 142,000 customers/s, without a violation.
 The table has 4 M small customers without requests, with three nodes and a profiler on four cores, from listening to the last merge.
@@ -52,8 +52,34 @@ Their gains are the times of the removed calls in that profile, not separate run
 
 Copies also waited for every 256 KiB to reach the device. Unless the shard is busy, they now hand over 2 MiB at a time.
 
-On an idle machine and under 30,000 operations/s, `scale-rebuild` reached 160,000 customers/s and `bank-rebuild` 284 MB/s, in one run each. **Both miss their minimums.** Release 0.3.0 rebuilt 200,000 `bank` customers at
+With three nodes of one shard on 6 cores, beside three other clusters, and under 30,000 operations/s, `scale-rebuild` reached 160,000 customers/s and `bank-rebuild` 284 MB/s, in one run each. Release 0.3.0 rebuilt 200,000 `bank` customers at
 260 MB/s, under 5,000 operations/s on 32 cores. `scale-second-failure-merge` had six merges and an outage of 6.5 s, and failed with 18 elections without a fault.
+
+## On 20 cores
+
+Each row is one run on an idle machine, with default settings, which give three shards per node. None had a violation. The disk writes 1.5 to 1.7 GB/s, and all three nodes share it.
+
+| Workload | Commit | Result | Minimum; target |
+|---|---|---|---|
+| `scale-rebuild` | `e1fe4c8d` | 460,000 customers/s, and 612,000 with five shards. The receiver's loops were saturated. | 300,000 |
+| `bank-rebuild` | `e1fe4c8d` | 671 MB/s | 500; half of the disk's rate, **missed** |
+| `scale-second-failure-merge` | `e1fe4c8d` | 13.6 s, [by the log](second-failure.md#log-or-merge) | 8 s |
+| The same | `0a797cb9` | 4.0 s, with 18 merges, and without a miss or an election | 8 s; 3 s, **missed** |
+
+So the rebuilds had lacked shards, not code. The following changes came after these runs, and were measured only on 6 cores of a busy machine, with two shards per node.
+
+| Change | Own gain |
+|---|---|
+| The sender prefetches the index entries of 32 customers | Its loop took 3.1 to 3.7 s per 2 M customers, against 3.9 to 4.4 s, in three alternating pairs of profiled rebuilds. Those reached 208,000, 257,000 and 257,000 customers/s against 196,000, 226,000 and 251,000. |
+| The receiver prefetches the entries of a batch, and checks generations and delta bases without a header object | None for a rebuild, whose imports took 4 to 7% longer. In the profile of a merge, the prefetched lookup had been 30% of an import. A merge was not profiled again. |
+| One hash per two customers in place of eight | Computed, not measured: if 14% have changed, a reply lists 35% of the customers in place of 72%. A request grows from 1 to 4 B per customer. |
+| The customers that a lost second source owed are requested together | `MergeTest` counts the requests. Retries ask for 48 customers per round trip. In one run, the two merges that had started before the second failure ended 1 and 2 s after the last other one of their shard, which we attribute to this. |
+
+| Tried, and not kept | Result |
+|---|---|
+| Prefetching the imports that a step freezes | That step took 1.1 to 1.2 s in place of 1.0. |
+| An urgent checkpoint as soon as a quorum needs the merges, so that the last one has less to write | No gain shown: an outage of 8.9 s, against 6.5 s without it and the first three changes above. The loops waited three times as long for a core in that run, so it decides nothing. |
+| No merges of runs between the steps of an import | Their scan of the index took 10% of the loop in a profile, but ran after the rebuild had ended. |
 
 ## Wrong guesses
 
@@ -65,6 +91,7 @@ On an idle machine and under 30,000 operations/s, `scale-rebuild` reached 160,00
 ## What remains
 
 - In a profile of 1.2 GB of `bank` customers, the receiver's loop took 3.8 s, half of it in receiving and decrypting frames, and its compilers 7.4 s. The run had 14 cores of steal, so its times on the clock are void.
-- Why a rebuild of small customers is slower under requests (160,000/s) than without (280,000/s, on another machine) was not profiled.
-- An absent customer still passes through a loaded `Customer` and its `Changes`. Adding its index entry directly would save perhaps a third of the loop's time.
+- An absent customer still passes through a loaded `Customer` and its `Changes`: about 1.7 of the 2.4 µs of background work on the receiver's loop. An open adds an entry without either.
+  An import could too, if a load created both objects from the unwritten batch. That is not built.
+- A merge scans both indexes, and detecting the second failure takes 0.4 s. Those, and the last checkpoint, are the parts of the outage that do not shrink with the changes.
 - Customers above 512 KiB are scanned on the sender's loop.

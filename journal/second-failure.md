@@ -28,7 +28,7 @@ With three shards per node, each shard's part of the 4.4 GiB of `scale-second-fa
 applied every version of 300 documents, and writes were out for 13.6 s (one run, nodes on 20 idle cores).
 
 A merge copies at most one customer per entry, and a delta is no larger than the entries that it replaces. So the limit for an unreachable replica is now the cost of the comparison plus that of one mean customer
-per entry. With as many entries as customers, as in `bank`, the old limit is the lower one.
+per entry. With as many entries as customers, as in `bank`, the old limit is the lower one. The outage fell to 4.0 s, in one run on the same cores.
 
 | Rejected, by reasoning | Why |
 |---|---|

@@ -150,6 +150,7 @@ final class CopyReceiver {
             inFlight = new InFlightRequest(
                     peer, peer.getSession(), request, decoderFactory.apply(request, task::wakeTask));
             replyTimer.start(clock.getNowMillis(), REQUEST_TIMEOUT_MILLIS);
+            counters.count(Counter.COPY_REQUESTS_SENT);
             peer.sendBulk(PeerMessage.newBuilder().setCopyRequest(request));
         }
     }

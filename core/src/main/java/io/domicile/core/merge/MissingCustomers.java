@@ -101,9 +101,15 @@ final class MissingCustomers {
             return false;
         }
         int endIndex = Math.min(checkedCount + limit, request.getCustomerCount());
-
+        // A retry would request only a few dozen customers per round trip, while a quorum may be waiting.
+        boolean hasLostSource = !request.getPeer().isReachable() && peer.isReachable();
         for (; checkedCount < endIndex; checkedCount++) {
-            if (!request.isCopied(checkedCount) && isMissing(request.getListedEntry(checkedCount))) {
+            if (request.isCopied(checkedCount)) {
+                continue;
+            }
+            if (hasLostSource) {
+                addCustomer(request.getListedEntry(checkedCount));
+            } else if (isMissing(request.getListedEntry(checkedCount))) {
                 failed.add(request.getListedEntry(checkedCount));
             }
         }

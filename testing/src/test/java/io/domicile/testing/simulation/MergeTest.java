@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.ManyCustomersScenario.callEach;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
@@ -11,10 +12,12 @@ import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Transaction;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,22 +62,54 @@ class MergeTest {
         });
     }
 
+    @Test
+    void customersOfALostSecondSourceAreRequestedTogether() {
+        ShardSettings settings = ShardSettings.DEFAULT.withBufferBytes(32 << 10, 2_000);
+        FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, 1), settings, script -> {
+            SimulatedNode replica = missWrites(script, customers);
+            replica.release();
+            script.waitUntil(() -> script.getCounter(replica, "merges_started") > 0);
+            script.getNode(EU, 1).holdDown(true);
+            script.waitUntil(() -> script.getCounter(replica, "customers_copied") >= CUSTOMER_COUNT);
+
+            // One per slot, and one more for each slot of the lost source.
+            assertThat(script.getCounter(replica, "copy_requests_sent"))
+                    .as("copy requests")
+                    .isEqualTo(6);
+        });
+    }
+
+    @Test
+    void findsCustomersThatAreRequestedSingly(@TempDir Path workDirectory) throws Exception {
+        PlantedBug.Edit bug = new PlantedBug.Edit("core.merge.MissingCustomers", "if (hasLostSource)", "if (false)");
+
+        assertThatThrownBy(MutatedProduct.loadTestMethod(
+                        getClass(), "customersOfALostSecondSourceAreRequestedTogether", workDirectory, bug))
+                .hasMessageContaining("copy requests");
+    }
+
+    /** Creates all customers, and returns the replica that is down and has missed one write of each of {@code selected}. */
+    private SimulatedNode missWrites(FaultScript script, List<Customer> selected) {
+        customers.forEach(customer -> script.cluster.monitor.unmarkedDigests.add(customer.digest()));
+        callEach(
+                script,
+                customers,
+                customer -> customer.createRequest()
+                        .setCreateCustomer(CreateCustomer.newBuilder()
+                                .setCustomerId(customer.id())
+                                .setHome(0)));
+        SimulatedNode replica = script.getNode(EU, 2);
+        script.runForMillis(500);
+        replica.holdDown(false);
+        writeValues(script, selected);
+        // A leader keeps recent entries in memory until no follower has advanced for 1 s.
+        script.runForMillis(1_500);
+        return replica;
+    }
+
     private void runDuringMerge(Consumer<FaultScript> steps) {
         FaultScript.runWithoutCustomer(ScaleSimulation.createTopology(1, PARTITION_COUNT), SETTINGS, script -> {
-            customers.forEach(customer -> script.cluster.monitor.unmarkedDigests.add(customer.digest()));
-            callEach(
-                    script,
-                    customers,
-                    customer -> customer.createRequest()
-                            .setCreateCustomer(CreateCustomer.newBuilder()
-                                    .setCustomerId(customer.id())
-                                    .setHome(0)));
-            SimulatedNode replica = script.getNode(EU, 2);
-            script.runForMillis(500);
-            replica.holdDown(false);
-            writeValues(script, changedCustomers);
-            // A leader keeps recent entries in memory until no follower has advanced for 1 s.
-            script.runForMillis(1_500);
+            SimulatedNode replica = missWrites(script, changedCustomers);
             script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
                     200_000, (from, to) -> from.jurisdiction == EU && to == replica.machine));
             replica.release();
