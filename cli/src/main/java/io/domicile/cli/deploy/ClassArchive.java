@@ -96,8 +96,9 @@ public final class ClassArchive {
         Path completeList = getScratchFile(archive, "classes");
         Path output = getScratchFile(archive, "tmp");
         try {
-            // The JVM may be writing the last line.
             String classes = Files.readString(classList);
+            deleteScratchFiles(archive);
+            // The JVM may be writing the last line.
             Files.writeString(completeList, classes.substring(0, classes.lastIndexOf('\n') + 1));
             int exitCode = new ProcessBuilder(createDumpCommand(completeList, output))
                     .redirectOutput(Redirect.DISCARD)
