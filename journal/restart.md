@@ -36,7 +36,7 @@ Each figure is one or two runs, and equal runs differ by 20%.
 
 | Change | Its own gain |
 |---|---|
-| `local start` always passes `-Xms32m`. With only `-Xmx2g`, the JVM had chosen an initial heap of 2 GiB, which the heap's thread touched at once. A start now gets at most 640 MiB, in place of twice its files, and the recovery's allocations do not grow the heap. | The heap's thread: 2.0 to 7.0 s before, 0.5 to 0.6 s after |
+| `local start` always passes `-Xms32m`. With only `-Xmx2g`, the JVM had chosen an initial heap of 2 GiB, which the heap's thread touched at once. A start now gets 1.5 times its log, here about 600 MiB, in place of twice all its files, and the recovery's allocations do not grow the heap. | The heap's thread: 2.0 to 7.0 s before, 0.5 to 0.6 s after |
 | A class data sharing archive, which a node's first start creates from the list of its classes | Main thread 2.3 to 1.3 s of user time; the preloader 0.8 to 0.3 s. Creating it takes 15 CPU seconds at the lowest priority, and 76 MB. |
 | An open writes an ordinary customer's entry from a view of its descriptor, without objects, and with one search of the directory. | A program that only opens the store: 4.6 to 3.9 s on its thread |
 | Another thread clears and verifies the spare segments | 0.4 s leave the shard's thread, by its profile |
@@ -49,7 +49,10 @@ Each figure is one or two runs, and equal runs differ by 20%.
 
 ## Result
 
-On that busy machine, two runs of `scale-restart` had caught-up leaders after **8.5 and 7.6 s, which misses the minimum of 6 s.** In the first, the files were opened after
+On the idle machine, before the shorter log and with a heap of 640 MiB, one run had caught-up leaders after **6.3 s** with 2 cores per node, and after 16.1 s with the default
+of three shards on 20 cores for all nodes. Such shards have 1.3 M customers each, so their logs are not shortened.
+
+On the busy machine, two runs of `scale-restart` had caught-up leaders after **8.5 and 7.6 s, which misses the minimum of 6 s.** In the first, the files were opened after
 2.1 s, the last node listened after 7.6 s, and the elections followed 0.2 s later. Neither run had a violation.
 
 **The workload also fails on misses, for a reason that a faster start does not remove.** The generator drops arrivals once 2.5 s of requests are outstanding, and
@@ -72,6 +75,7 @@ last request of the backlog ended 10.2 s after the nodes listened, against 5.6 s
 
 - That the heap's initial size came from `HeapSizer` alone. Lowering it changed nothing until the collector's log showed no collection below 1.9 GB.
 - That 256 MiB suffice for a start. The replayed log took 300 MiB, and 24 collections cost 1.3 to 2.3 s.
+- That 640 MiB suffice for any start. With three shards and their longer logs, the collector used 0.5 to 1.8 cores per node for 4 s, while the shards were idle.
 - That `MemorySegment` accesses or the small inlining limits slow the index. `Unsafe` gained 3%, and the JVM's default limits nothing.
 - That `%p` in a JVM option is the process id. It is `pid` and the id, so the first version never found its class list.
 - That loading customers was most of an open. Without it the profile was flat, at 1.2 µs per customer.

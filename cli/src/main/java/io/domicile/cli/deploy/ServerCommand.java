@@ -34,7 +34,7 @@ public final class ServerCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.read(configFile);
         CompletableFuture<Void> startup = new CompletableFuture<>();
-        HeapSizer.startSizing(config.dataDirectory(), startup);
+        HeapSizer.startSizing(config.createDiskPaths().listDirectories().getLast(), startup);
         VolumeCheck.requireErasableVolume(configFile);
         StartupSync.syncConfiguration(configFile, config.listInputFiles());
         new FirstStart(configFile).prepareDataDirectory(bootstrap, restored);

@@ -44,8 +44,12 @@ public final class HeapSizer {
 
     private static final long MIN_INITIAL_BYTES = 256 << 20;
 
-    /** Holds a typical log during its replay. Less costs a start more in collections, and more in page faults. */
-    private static final long MAX_INITIAL_BYTES = 640 << 20;
+    private static final long MAX_INITIAL_BYTES = 4L << 30;
+
+    /** A start holds the log's records in the heap. Less costs it more in collections, and more in page faults. */
+    private static final double HEAP_BYTES_PER_LOG_BYTE = 1.5;
+
+    private static final String STORE_DIRECTORY_NAME = "store";
 
     /** The collector gives a large array new memory even above the soft limit. This much of that is ready for it. */
     private static final long SPARE_BYTES = 32 << 20;
@@ -69,29 +73,34 @@ public final class HeapSizer {
     private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
     private double allocatedBytesPerSecond;
 
-    private HeapSizer(HeapFile file, long dataBytes) {
+    private HeapSizer(HeapFile file, long logBytes) {
         this.file = file;
         long initialBytes = readOption("InitialHeapSize");
         maxBytes = Math.min(readOption(SOFT_LIMIT_OPTION), Math.max(initialBytes, (long)
                 ((double) runtime.maxMemory() * MAX_HEAP_FRACTION)));
-        softLimitBytes =
-                Math.min(maxBytes, Math.max(initialBytes, Math.clamp(dataBytes, MIN_INITIAL_BYTES, MAX_INITIAL_BYTES)));
+        softLimitBytes = Math.min(
+                maxBytes,
+                Math.max(
+                        initialBytes,
+                        Math.clamp(
+                                (long) (HEAP_BYTES_PER_LOG_BYTE * (double) logBytes),
+                                MIN_INITIAL_BYTES,
+                                MAX_INITIAL_BYTES)));
     }
 
     /**
      * Starts the sizing for the rest of the process's life. It does nothing with another collector than ZGC.
      *
-     * <p>The heap at once gets the size of the files in {@code dataDirectory}, up to 640 MiB. Until {@code startup} completes, it
+     * <p>The heap at once gets 1.5 times the size of the logs below {@code logRoot}, up to 4 GiB. Until {@code startup} completes, it
      * grows only with its live objects: more would take the CPU time of the recovery.
      */
-    public static void startSizing(Path dataDirectory, Future<?> startup) throws IOException {
+    public static void startSizing(Path logRoot, Future<?> startup) throws IOException {
         HeapFile.openFile()
                 .ifPresent(file -> Thread.ofPlatform()
                         .name("heap")
                         .daemon()
                         .start(() -> new HeapSizer(
-                                        file,
-                                        sumFileBytes(dataDirectory.resolve(".").toFile()))
+                                        file, sumFileBytes(logRoot.resolve(".").toFile()))
                                 .runSizing(startup)));
     }
 
@@ -103,10 +112,12 @@ public final class HeapSizer {
         return liveBytes + liveBytes / 4 + freeBytes;
     }
 
-    /** Stops counting at {@link #MAX_INITIAL_BYTES}. */
+    /** Skips the record stores, and stops counting at {@link #MAX_INITIAL_BYTES}. */
     private static long sumFileBytes(File file) {
         long totalBytes = file.length();
-        File[] children = Files.isSymbolicLink(file.toPath()) ? null : file.listFiles();
+        File[] children = Files.isSymbolicLink(file.toPath()) || file.getName().equals(STORE_DIRECTORY_NAME)
+                ? null
+                : file.listFiles();
         for (int index = 0; children != null && index < children.length && totalBytes < MAX_INITIAL_BYTES; index++) {
             totalBytes += sumFileBytes(children[index]);
         }
