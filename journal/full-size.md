@@ -13,22 +13,31 @@ border links between many nodes. It needs the 36 servers that the target allows,
 
 ## The run has not happened
 
-Separate machines are used only once all [scale workloads](../docs/benchmark.md#scale-workloads) pass on one. Four do not. So nothing of 0.4.0 is measured at
-this size, and the sizing in the manual is still that of 0.1.0. [Scale workloads](scale-workloads.md#the-workloads-on-040) has the runs.
+Separate machines are used only once all [scale workloads](../docs/benchmark.md#scale-workloads) pass on one. `scale-restart` does not, and the run with
+[data four times the memory](cold-reads.md#version-040-on-an-idle-machine) fails one percentile. So nothing of 0.4.0 is measured at this size, and the sizing in the manual is extrapolated.
+[Performance](../docs/performance.md#4-m-customers-per-shard) has the state of each workload.
 
-| Workload | State | Open figure |
+## Rehearsals on loopback
+
+Each row is one run of [the scripts](../docs/benchmark.md#scripts-for-separate-machines), with values of 16 bytes, on a machine that other work shared. None had a violation or a miss.
+
+| Run | Result |
+|---|---|
+| Nine nodes and four generators: 30,000 customers, 3,000 operations/s and 5 moves/s, before `9827cb40` | Held |
+| The same at `77ca1ccf`, with 30 of 32 cores busy | Did not hold: 7 elections without a fault. Requests waited up to 500 ms before the fault too. |
+| The load of one full-size shard, at `9827cb40`: three nodes, 60,000 operations/s, and an outage of 60 s. It had 400,000 customers, where a full-size shard has 1.5 M. | Held. The longest write outage was 609 ms, the catch-up took 47.6 s without a merge, and the region led its groups after 58 s. |
+
+The last run bears on three suspects. It cannot show the cost of a start or a checkpoint with four times the customers, or that of a real network.
+
+| Suspect | Measured | Extrapolated to a server with 6 M customers |
 |---|---|---|
-| `scale-slow-node`, `scale-clients`, `scale-memory`, `scale-second-failure` | Passed once each | |
-| `scale-long-outage` | Passed its last two runs | |
-| `scale-add-drain` | Passed once, then failed on an idle machine | A step of 10 to 20 ms (limit 10) |
-| `scale-second-failure-merge` | Fails | Its elections are fixed, but it has not run on an idle machine since. The outage was 6.5 s there, and 16 s on a busy one (limit 8). |
-| `scale-rebuild` | Fails | 160,000 customers/s (minimum 300,000) |
-| `scale-restart` | Fails | 12.2 s (limit 6) |
+| The record cache, of 512 MB per shard for 500,000 home customers | A survivor's shard served 30,000 operations/s with half a core, also at a hit rate of 69%. | The shards have time to spare. |
+| The retained log yields to a full disk, and the region would then merge. | The store had 2.3 KB per customer, and grew by about 280 B per write. | 14 GB after loading, and 20 GB with the writes and logs of a run. Retention needs 2.5 GB more. |
+| A returning shard applies its backlog only as fast as its checkpoint saves it. | The pacer's schedule set the duration, and the shard used a third of a core. | The backlog per shard is the same, but it touches more customers. |
 
 ## Steps
 
-[The scripts](../docs/benchmark.md#scripts-for-separate-machines) have run once, with three nodes, two generators and 10,000 customers on loopback. By estimate a run takes 15 minutes, or 36 core-hours.
-A server needs 32 GiB of memory and about 24 GB of free disk, so each run starts from empty directories.
+By estimate a run of `eu` takes 15 minutes, or 36 core-hours. A server needs 32 GiB of memory and about 24 GB of free disk, so each run starts from empty directories.
 
 1. `create-cluster bank 4 6144 eu-1=... eu-2=... eu-3=...`, with four addresses per region. Behind a tunnel, add `"listen": {"host": "0.0.0.0"}` to each `node.json`.
 2. `create-workload 24000000 960000 eu > full.json`
@@ -37,8 +46,4 @@ A server needs 32 GiB of memory and about 24 GB of free disk, so each run starts
 5. Within two minutes, start on each generator `DOMICILE_JAVA_OPTIONS=-Xmx24g run-generator bank full.json NAME 6 INDEX out`, `sample_host.py out` and `tcp_echo.py --connect ... > out/echo.txt`.
 6. When the generators have exited, collect each `out`, and run `summarize-report` and `summarize_samples.py`. Repeat with a new name.
 
-By reading, not by measurement, these are the first suspects:
-
-- The record cache has at most a sixteenth of the memory, which is 512 MB per shard for 500,000 home customers.
-- The stores take about 20 GB per server. The retained log yields to a full disk, and the region would then merge.
-- A returning shard applies its backlog only as fast as its checkpoint saves it.
+For all three jurisdictions, give `create-cluster` five, four and three addresses per region of `eu`, `us` and `br`, and use `create-workload 60000000 2400000` with 15 generators.
