@@ -1,7 +1,7 @@
 # Comparing with RheaKV and etcd
 
 The target is 5 times RheaKV's `kv` operations per server CPU second. The ratio was 1.05 at `7e67a02` (1.06, 1.05 and 0.92 by
-round), to which the first four sections refer, 1.5 to 1.6 at `1ff30ee`, 1.9 at `7174196` after a longer warm-up, and 2.0 to 2.4 at `54f88f10`. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
+round), to which the first four sections refer, 1.5 to 1.6 at `1ff30ee`, 1.9 at `7174196` after a longer warm-up, 2.0 to 2.4 at `54f88f10`, and 2.5 to 2.8 at `d33f071c`. The method and the hardware are in [docs/comparison.md](../docs/comparison.md).
 
 ## Design
 
@@ -141,9 +141,19 @@ threads were about 90% busy in one sample, and the shards 47%, so a faster drive
 
 ## Fourth comparison
 
-`docs/comparison.md` has the figures: `54f88f10` on 6 cores, and a build from shortly before it on 12. Domicile's adapter now reads results in place, and a node
+The figures are of `54f88f10` on 6 cores, and a build from shortly before it on 12. Domicile's adapter now reads results in place, and a node
 has one shard per two cores, as with `local start`.
 
+| Cores of the servers; the driver; the machine | Store | Operations/s | Per server CPU second | Server cores used | Get p50 / p99, ms | Put p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| 12; 8; 32 | Domicile, 1 shard per node | 671,900 (648,500-699,400) | 88,900 (86,500-92,000) | 7.6 | 17 / 106 | 23 / 114 |
+| | Domicile, the default of 2 shards; one run | 779,300 | 76,000 | 10.3 | 21 / 41 | 23 / 50 |
+| | RheaKV 1.3.15, in memory, 1 group | 242,100 (238,800-254,300) | 37,700 (36,600-40,100) | 6.4 | 73 / 96 | 43 / 81 |
+| 6; 2; 8 | Domicile, the default of 1 shard | 736,400 (595,900-737,500) | 166,700 (136,100-170,300) | 4.4 | 21 / 61 | 27 / 69 |
+| | RheaKV | 306,500 (289,100-380,300) | 68,200 (65,400-81,800) | 4.5 | 54 / 114 | 33 / 94 |
+
+- By round, the ratio is 2.3 to 2.4 on 12 cores with one shard, and 2.0 to 2.5 on 6 cores.
+- The 32-core host was busy: the preceding run had 2 cores of steal.
 - A failed RheaKV run had overflowed its client's queue of 600 callbacks. With `bolt.tp.queue` raised, nine runs of nine succeeded.
 - The shared driver no longer misses the cache for its keys. It gave no clear gain: 511,000 and 522,000 operations/s, one run each.
 
@@ -158,6 +168,13 @@ depend on the batches. Without both, the ratio would be about 3 (extrapolated).
 | Sockets and TLS | 12% |
 | Log commits | 8% |
 | Spinning | 7% |
+
+## Fifth comparison
+
+`d33f071c` on 12 cores, with one shard. By round, Domicile had 118,048, 146,993 and 144,965 operations per CPU second, and RheaKV 47,148, 52,346 and 52,743.
+The ratios are 2.50, 2.81 and 2.75. Both stores were faster than on the fourth comparison's host, so only the ratio compares.
+
+An operation takes 6.9 µs, and 4 times RheaKV needs 4.8. This version was not profiled with `kv`. In the profile above no part exceeds 26%, so no single change gives the missing 31%.
 
 ## Regression runs: `7174196` against `02d99eb`
 

@@ -183,3 +183,23 @@ The re-home stall p99 was 51, 63 and 56 ms against 55 and 47, so the short runs 
   was raised to 160 B after the run above. The figure does not separate them from what grows with the customers.
 - Every node binds three ports. In a cluster of one jurisdiction it binds no border port, and `local start` waited for it.
 - A generator could use the core that takes the disk's interrupts. That spoiled a quarter of the comparison.
+
+## Last runs on idle machines
+
+32-core AMD EPYC virtual machines, without steal. No run had a violation or an election without a fault. Six cores mean one shard and `-Xmx2g`; 20 mean default settings.
+
+| Workload | Commit | Cores | Result |
+|---|---|---|---|
+| `scale-rebuild` | `e1fe4c8d` | 20 | Passed: 460,000/s, and 612,000/s with `--shards 5`. The receiver's loops were saturated. With four clusters on 6 cores each, `b67671ed` had 160,000/s. |
+| `bank-rebuild.json` | `e1fe4c8d` | 20 | Passed: 671 MB/s, against 284 there. The disk writes 1,500 MB/s. |
+| `scale-second-failure-merge` | `e1fe4c8d` | 20 | Failed: an outage of 13.6 s. Three shards retained the whole pause, so the region replayed the log instead of merging. |
+| | `0a797cb9` | 20 | Passed: 4.0 s |
+| `scale-add-drain`, twice | `0a797cb9` | 6 | Passed: steps of at most 7.5 ms; added in 30 and 32 s, and drained in 25 and 26 |
+| `scale-slow-node`, `scale-clients`, `scale-memory` | `d33f071c` | 6 | Passed, beside the `kv` comparison |
+| `scale-restart` | `e1fe4c8d` | 20 | Failed: leaders after 17.9 s, and 34,000 misses |
+| | Shortly before `77ca1ccf` | 6 | Failed: 6.3 s, and 59,000 misses |
+| | The same | 20 | Failed: 16.1 s, and 46,000 misses. The loops were idle for 4 s while the collector ran. |
+| | `97a6927f`, beside the next row | 6 | Failed: 7.0 s, and 63,000 misses |
+| | The same, with a generator that keeps more requests outstanding | 6 | Failed: 8.0 s, and 91,000 misses |
+
+On 6 cores, about 2 s pass until a node opens its shards, and 3.3 s until it listens. The compiler then takes 0.8 of each node's 2 cores, beside the backlog of requests.

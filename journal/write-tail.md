@@ -58,3 +58,30 @@ The equal times suggest that the host writes back its cache after a fixed number
 
 The first full run on each new machine loaded its customers half as fast as later ones, and one loop had about 300 steps above 10 ms, against 1 or 2. The first touch of the machine's
 memory is the likely cause. Those were the only full runs at 300,000 and 400,000/s, so run a throwaway load first.
+
+## Fourth round: the periodic stall is the machine's
+
+A run of `bank` at 300,000/s (`e1fe4c8d`, with the full timeline) sampled the device four times per second. All jurisdictions had 11 to 45% slow writes near 171, 196 to 209, 236 to 245 and 266 to 275 s.
+
+| Sample | Writes, MB/s | Mean write; flush, ms | Discards, MB | Dirty pages, MB | Slow writes |
+|---|---|---|---|---|---|
+| 75 s, normal | 216 | 0.18; 0.13 | 0 | 2 | 0.1% |
+| 171.5 s | 90 | 5.3; 3.8 | 0 | 2 | 22% |
+| 209 s | 202 | 3.0; 2.5 | 0 | 2 | 45% |
+| 245.7 s | 233 | 1.4; 1.1 | 0 | 2 | 11% |
+| 275.5 s | 163 | 2.0; 1.2 | 0 | 2 | 32% |
+
+The device was 8 to 30 times slower under an ordinary load. The first stall preceded the region's return, so catch-up and log deletion were **wrong guesses,** as was the guest's writeback.
+
+A script without Domicile then reproduced it. Eight processes wrote and synced 8 KiB per millisecond, beside 200 MB/s of direct writes. Each row lasted 99 s, while two clusters ran `scale-add-drain`.
+
+| The 200 MB/s go to | Syncs above 3 ms, per 3 s |
+|---|---|
+| The same 500 MB | At most 0.2% in 26 of 33 windows, and 4.9% at worst |
+| 20 GB of new blocks | 13 to 64% for 12 to 24 s, about every 40 s |
+| Those 20 GB again | 7 to 39% for 6 to 15 s, at about the same period |
+
+So the stall grows with the distinct blocks written per period, and not with the bytes. That fits a host that caches the disk and writes it back after 30 s; the host cannot be observed.
+It also means that a flush of this disk may not reach the medium. Domicile writes more distinct blocks from the region loss on, since it retains the log instead of reusing it.
+
+**Not built:** a smaller log ring needs more checkpoints, and does not apply while the log is retained. A log device of its own (`wal_directory`) should avoid the stall; these machines have one disk.
