@@ -51,6 +51,8 @@ Each figure is one or two runs, and equal runs differ by 20%.
 
 On the idle machine, before the shorter log and with a heap of 640 MiB, one run had caught-up leaders after **6.3 s** with 2 cores per node, and after 16.1 s with the default
 of three shards on 20 cores for all nodes. Such shards have 1.3 M customers each, so their logs are not shortened.
+With the shorter log, two clusters restarted side by side there after **7.0 and 8.0 s, so no run has met the minimum.** They missed 63,000 and 90,000 requests; the second had the
+experimental limit described below. The three nodes of a cluster write and read back 830 MB of zeros for their spare segments, so the shared disk may explain the longer times.
 
 On the busy machine, two runs of `scale-restart` had caught-up leaders after **8.5 and 7.6 s, which misses the minimum of 6 s.** In the first, the files were opened after
 2.1 s, the last node listened after 7.6 s, and the elections followed 0.2 s later. Neither run had a violation.
@@ -68,6 +70,7 @@ last request of the backlog ended 10.2 s after the nodes listened, against 5.6 s
 | An archive made by the build | | It is valid for one build of the JDK only. So the first start after an upgrade has no archive. |
 | Three to five times higher compilation thresholds | The compilers: 5.5 to 4.1 s | They would stay for the life of the process, and rare steps of the loop would be interpreted for longer. |
 | Opening the store beside the rest of the start | At most the 2 s until the files are opened | The compilers use the second core then, and two threads that initialize the same classes can deadlock. |
+| Clearing the spare segments after the start | 270 MB per node; 1.0 s of waiting on the busy machine, beside the index | Not tried. Every purge would have to wait for it, since a crash can leave contents there. |
 | A stored index | At most 2.5 s, by the profile | Entries hold applied headers, not saved ones, and the cleaner moves their extents. The copy would be fuzzy, cost 80 B per customer each time, and still need the newer footers. An open would also no longer find damaged footers. |
 | Decoding and packing headers on the reading threads | Up to 0.9 s, by the profile | Not tried. The second core is idle during most of the index's construction, so **it is the largest gain that remains.** |
 
