@@ -75,6 +75,9 @@ So the rebuilds had lacked shards, not code. The following changes came after th
 | One hash per two customers in place of eight | Computed, not measured: if 14% have changed, a reply lists 35% of the customers in place of 72%. A request grows from 1 to 4 B per customer. |
 | The customers that a lost second source owed are requested together | `MergeTest` counts the requests. Retries ask for 48 customers per round trip. In one run, the two merges that had started before the second failure ended 1 and 2 s after the last other one of their shard, which we attribute to this. |
 
+With all four, `scale-second-failure-merge` ran once, beside the test suite, and **failed** with an outage of 12.0 s and 29,670 misses, without a violation or an election. The receiver's loops ran for 9.3 s and waited
+12.7 s for a core. Without them it had passed on the same cores with 6.5 s, where the loops ran for 11.5 s and waited 3.2 s. They have no run on an idle machine.
+
 | Tried, and not kept | Result |
 |---|---|
 | Prefetching the imports that a step freezes | That step took 1.1 to 1.2 s in place of 1.0. |
