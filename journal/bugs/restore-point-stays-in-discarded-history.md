@@ -6,6 +6,6 @@
 disks discarded those times. The restore point never fell, so an export, a restore or a seed without `--at` would have used the discarded history for three days.
 
 **Fix.** The restore point is the resolved time of the current incarnation, and the earliest time is at most the position. Within an incarnation neither falls.
-`BackupTest` scripts it, and `BackupChecker` now lets a restore point fall after a loss of writes.
+`BackupTest` scripts it, and `BackupChecker` lets only the first restore point of an incarnation fall, and now checks each partition.
 
 **Limit.** Lost writes whose times are later than the recovery cannot be read afterwards, because those times now name the new history.

@@ -253,7 +253,7 @@ public final class BackupShard {
         return Objects.requireNonNull(followers.get(topology.getPartition(digest)));
     }
 
-    private PartitionProgress getDurableProgress(Digest digest) {
+    public PartitionProgress getDurableProgress(Digest digest) {
         return Objects.requireNonNull(durableProgress.get(topology.getPartition(digest)));
     }
 }

@@ -16,6 +16,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.Receipt;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
@@ -39,7 +40,7 @@ final class BackupChecker implements PlacementTracker.MoveListener {
     private final Environment environment;
     private final AppliedHistory history;
     private final SplittableRandom random;
-    private final Map<Digest, Long> restorePoints = new HashMap<>();
+    private final Map<Digest, PartitionProgress> progressByDigest = new HashMap<>();
 
     /** The call precedes the first change. */
     BackupChecker(Cluster cluster, SimulatedBackupAgent agent) {
@@ -142,13 +143,7 @@ final class BackupChecker implements PlacementTracker.MoveListener {
 
     private void checkCustomer(Customer customer) {
         BackupReport report = agent.getShard(customer.digest()).createReport();
-        long previousPoint = restorePoints.getOrDefault(customer.digest(), 0L);
-        restorePoints.put(customer.digest(), report.getRestorePoint());
-        // A damaged state makes the agent start again, and a recovery can discard the times of wrong clocks.
-        requireBackup(
-                customer,
-                report.getRestorePoint() >= previousPoint || agent.device.corrupted || history.hasLostChanges(),
-                "has lost a restore point");
+        checkRestorePoints(customer);
         if (report.getRestorePoint() == 0
                 || report.getRestorePoint() < report.getEarliestTime()
                 || history.hasLostChanges()) {
@@ -163,6 +158,33 @@ final class BackupChecker implements PlacementTracker.MoveListener {
             long decisionTime = change.getValue().part().getDecisionTime();
             long time = (decisionTime != 0 ? decisionTime : change.getKey()) - random.nextInt(2);
             checkTime(customer, Math.clamp(time, report.getEarliestTime(), report.getRestorePoint()));
+        }
+    }
+
+    /** Checks every partition of the customer's shard. */
+    private void checkRestorePoints(Customer customer) {
+        Topology topology = cluster.scenario.topology();
+        for (int partition = 0; partition < topology.partitionCount(); partition++) {
+            Digest first = topology.getFirstDigest(partition);
+            if (agent.getShard(first) != agent.getShard(customer.digest())) {
+                continue;
+            }
+            PartitionProgress progress = agent.getShard(first).getDurableProgress(first);
+            PartitionProgress previous = progressByDigest.getOrDefault(first, progress);
+            progressByDigest.put(first, progress);
+            // The first restore point of an incarnation replaces that of the discarded history, whose clocks may have
+            // been ahead.
+            boolean wasOfEarlierIncarnation = previous.getPosition().getIncarnation()
+                            < progress.getPosition().getIncarnation()
+                    || (previous.getPosition().getIncarnation() > 0
+                            && previous.getRestorePoint() > previous.getResolvedTime());
+            // A damaged state makes the agent start again.
+            requireBackup(
+                    customer,
+                    progress.getRestorePoint() >= previous.getRestorePoint()
+                            || agent.device.corrupted
+                            || (wasOfEarlierIncarnation && progress.getRestorePoint() > 0),
+                    "has lost a restore point");
         }
     }
 
