@@ -197,3 +197,16 @@ where it stopped: of the unknown writes before it, one payment of 112 and one pu
 
 The second run had the same seed and commit, and twenty cores at a raised priority. It **passed:** 296 faults, 86 changes of nodes with 14 recoveries, 1,015,355 successful
 transactions and scans, 17,657 transactions across customers and 3,842 moves. The audit of 55 nodes found nothing.
+
+## The last campaign
+
+Each range ran once, on the newest commit at its start. Holds and expiring records are drawn from `4dd2519b` on.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `e1fe4c8d` | 1,001 to 5,000 | Two [false alarms](simulator.md#markers), and a [restore point in a discarded history](bugs/restore-point-stays-in-discarded-history.md) |
+| `22edc31a` | 5,001 to 8,000 | None |
+| `c9e31781` | 8,001 to 11,000 | An [error of the simulator](simulator.md#errors-of-the-simulator-around-recoveries), and a [customer whom the search for partial transactions missed](bugs/audit-misses-third-customer.md) |
+| `4cd744b1` | From 11,001 | A [short gap in a backup](bugs/needless-snapshot-causes-gap.md), which is not fixed |
+
+The first four failed seeds pass at their commits with their fixes. The fix of the fifth changes message sizes, so only its script confirms it.
