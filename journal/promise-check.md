@@ -16,8 +16,8 @@ Its labels are model-labelled. The recorder and the checker are not in the repos
 |---|---|
 | Cluster | Two jurisdictions of three nodes with one shard each, and a backup agent in `eu`, on eight CPUs of a shared machine. The settings are those of `init`, with emulated delays and a limit on each heap. Each process has its own network namespace. |
 | Disks | ext4 on a loop device with a volatile write cache. A power cut freezes the device, kills the process, and drops or tears the unflushed writes. |
-| Load | 6,000 requests/s per shard of `eu` are offered in an open loop, with at most 8,000 open calls. Of 16,000 customers, 320 get 30% of them. 20% are writes, 2% payments across two to five customers, and the rest reads, scans and reads across customers. Values have up to 300 KB. |
-| Beside it | Each second, 5 moves, 7 re-homes, a purge, and an erasure after a hold and an expiry. One in eight moves gets an abort. There is a feed consumer in each jurisdiction, a listing every 20 s and a restore point every 30 s. |
+| Load | Requests are offered in an open loop, with at most 8,000 open calls. Of 16,000 customers, 320 get 30% of them. 20% are writes, 2% payments across two to five customers, and the rest reads, scans and reads across customers. Values have up to 300 KB. |
+| Beside it | Each second, up to 5 moves, 7 re-homes, a purge, and an erasure after a hold and an expiry. One in eight moves gets an abort. There is a feed consumer in each jurisdiction, a listing every 20 s and a restore point every 30 s. |
 | History | Each write increments a counter, and unkeyed ones also insert a record. Every result, read, feed event and backup export must equal the replayed state in bytes and versions. The graph of all calls must be acyclic and agree with real time. |
 | Byte search | One whole device every 1.5 s, for a marker that is in every id, value and idempotency key. At the end, it must find each customer on every disk of its jurisdiction. `audit`, `backup verify` and `receipt verify` follow. |
 | Planted violations | After each run, the checker changes the record in 35 ways, at least one for each check in the table below. |
@@ -36,14 +36,50 @@ Its labels are model-labelled. The recorder and the checker are not in the repos
 
 ### Results
 
-| Commit | Faults | Answers; seconds; those at 5,000/s per shard or more | Result |
-|---|---|---|---|
-| `0a797cb9` | 17 kinds | 7.6 M; 851; 170 | No wrong answer, lost write or foreign copy. **Hot customers stayed unavailable.** |
+The product of `77245fb2` is the final one. **No run had a wrong answer, a lost write or a foreign copy.** The checker found all 35 planted violations in each record.
 
-**Payments across customers collapsed on the 32 hottest customers, and did not recover.** They got about 25 payments/s per group of 16. Callers repeated
-each `outcome_unknown` with its key, as the manual says, and about 7,000 such calls stayed open. Writes of those customers took 18 s on average, and others' 27 ms.
-The checker also reported one lost write, one partial transaction and two wrong feed copies. These were false: the calls were still open during the final scans, which returned
-the state just before them. The recorder now ends all retries first.
+| Commit | Faults or changes | Offered per shard | Answers in `eu` | Seconds; those with 5,000 answers per shard or more | Violations |
+|---|---|---|---|---|---|
+| `0a797cb9` | 17 faults of both lists below | 6,000/s | 7.5 M | 851; 170 | **Hot customers stayed unavailable** |
+| `d33f071c` | Upgrade, rollback and upgrade of six nodes; finalize; add and drain | 5,500/s | 11.1 M | 706; 646 | None in the 18 restarts; **223 failed requests** in the drain |
+| `77245fb2` | Pauses, a slow CPU, a slow and hung disk, four kinds of partition, a graceful restart, a killed agent; power cuts of two regions, of all `us` nodes, and of all `eu` nodes with one wipe | 5,670/s | 3.5 M | 259; 186 | None |
+| `77245fb2` | Add and drain with a power cut and a kill; an absence of 35 s; kills during a start; power cuts of a rebuild's target and source, of a peer during a catch-up, and of all `eu` nodes and the agent | 5,670/s | 4.9 M | 467; 214 | None |
+
+The runs with planned changes send only 1.5% of the transactions across customers to the hot customers, in place of 30%.
+
+| Finding | Outcome |
+|---|---|
+| On `0a797cb9`, payments across customers collapsed on the hottest customers, and did not recover. Callers repeated each `outcome_unknown` with its key, as the manual says, and thousands of such calls stayed open. Writes of the 16 hottest took 18 s on average, and those of cold customers 27 ms. | Fixed in `d2d31214`. With the same mix at 6% less load, the final runs recovered after each fault. |
+| That run also reported one lost write, one partial transaction and two wrong feed copies. | False: those calls were still open during the final scans, which returned the state just before them. The recorder now ends all retries first. |
+| The 223 failures came within 9 s, while the whole test suite began on the same CPUs. Steps of the loop took 120 ms with under 3 ms of CPU time. | The cause is inferred. |
+| In the run of 467 s, `eu` answered almost nothing for 10 s during the kills at a start, and for 50 s after the power cut during a catch-up. Two other clusters were starting on the same CPUs, and border links timed out too. | The cause is inferred. |
+| One planted violation was first reported under another name, because a loop ended at its first finding. | The checker was corrected, and run again on that record. |
+
+### Scripts of earlier bugs, and the remaining fixes
+
+All six black-box checks of known bugs pass: readiness with slow disks on `e1fe4c8d`, and the others on `77245fb2`.
+
+Of 110 scripts that each reproduced a bug of an earlier release, 58 ran, on `e1fe4c8d`, `d33f071c` or `77245fb2`. None shows its bug. One no longer applies, because it waits for a half-restored
+customer to be served. Six needed changes for this release: the attestations and the exit code of `region recover`, the audit directory, a constructor of `RequestOptions`, and a timeout of 120 s
+in place of 40 s for a recovery of seven nodes on a busy machine. **The other 52 did not run,** for lack of CPU time. Most of those are about memory, overload, full disks, slow links and recoveries that hang.
+
+These fixes had not been [tried on real processes](checks-of-0.4.0.md). Each passed on `e1fe4c8d`. Two first attempts timed out beside a fault test with a higher priority, and were repeated.
+
+| Fix | Result |
+|---|---|
+| One version for two values | A cut-off leader's write was recovered with version 3, and its successor's lost write had 65,731. `If-Match` with the latter got 412. |
+| A recovery erased a new customer | An id was erased, created again after a restore, and recovered together with the old erasure. It was quarantined as `ambiguous_erasure`, and exported whole. |
+| Half of a transfer after a re-home | The customer was quarantined as `gap`. |
+| A restore of all jurisdictions, with `--receipts` and with `--audit-logs` | The erased customer stayed erased, and the moved one was quarantined as `undone_move`. |
+
+The adoption of a foreign abort, held changes during a copy, the distrusted replacement disk and a real Jetty client were not tried.
+`demo` passed from the archive of `77245fb2`, and from a fresh clone of `67ea35db`.
+
+| Changed test | Judgement, from reading |
+|---|---|
+| `Markers` (`77282e65`) | As strict: a marker has the same length, and every whole one is found. |
+| `RecordCacheTest` (`9ab3460e`) | It finds every allocation that recurs, now also in the second step. It misses one that the compiler removes before the third pass. |
+| `BackupChecker` (`d33f071c`) | Weaker than necessary: after a loss of writes, a restore point could fall for the rest of the seed. `f81f8574` limits that to the first one of an incarnation. |
 
 ### Not covered
 
