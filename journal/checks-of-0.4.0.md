@@ -207,6 +207,11 @@ Each range ran once, on the newest commit at its start. Holds and expiring recor
 | `e1fe4c8d` | 1,001 to 5,000 | Two [false alarms](simulator.md#markers), and a [restore point in a discarded history](bugs/restore-point-stays-in-discarded-history.md) |
 | `22edc31a` | 5,001 to 8,000 | None |
 | `c9e31781` | 8,001 to 11,000 | An [error of the simulator](simulator.md#errors-of-the-simulator-around-recoveries), and a [customer whom the search for partial transactions missed](bugs/audit-misses-third-customer.md) |
-| `4cd744b1` | From 11,001 | A [short gap in a backup](bugs/needless-snapshot-causes-gap.md), which is not fixed |
+| `4cd744b1` | 11,001 to 13,500 | A [short gap in a backup](bugs/needless-snapshot-causes-gap.md), which is not fixed |
+| `0c7b0fe1` | 13,501 to 14,400 | None |
 
-The first four failed seeds pass at their commits with their fixes. The fix of the fifth changes message sizes, so only its script confirms it.
+Of these 13,400 seeds, six failed. The first four pass at their commits with their fixes. The fix of the fifth changes message sizes, so only its script confirms it.
+
+Seeds revealed all 72 common planted bugs at `50d26fb9`, and 10 of the 15 rare ones at `65af6ebf` or `50d26fb9`. The search for `OVERWRITE_SKIPPED_FOR_CACHED_ZEROS`
+was stopped after 400 seeds without a result. The four rare bugs of the residence filters were not searched; `ResidenceRaceTest` scripts them.
+Some recorded seeds are outdated. The longest search, for `CACHE_SURVIVES_IMPORT`, ended at seed 227.
