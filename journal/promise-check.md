@@ -44,6 +44,8 @@ The product of `77245fb2` is the final one. **No run had a wrong answer, a lost 
 | `d33f071c` | Upgrade, rollback and upgrade of six nodes; finalize; add and drain | 5,500/s | 11.1 M | 706; 646 | None in the 18 restarts; **223 failed requests** in the drain |
 | `77245fb2` | Pauses, a slow CPU, a slow and hung disk, four kinds of partition, a graceful restart, a killed agent; power cuts of two regions, of all `us` nodes, and of all `eu` nodes with one wipe | 5,670/s | 3.5 M | 259; 186 | None |
 | `77245fb2` | Add and drain with a power cut and a kill; an absence of 35 s; kills during a start; power cuts of a rebuild's target and source, of a peer during a catch-up, and of all `eu` nodes and the agent | 5,670/s | 4.9 M | 467; 214 | None |
+| `77245fb2` | Upgrade and rollback of two regions, then an upgrade of all three (14 restarts); finalize; add, drain and remove | 5,500/s | 5.0 M | 318; 295 | None. No request failed, apart from `wrong_jurisdiction` after moves. The slowest took 502 ms. |
+| `77245fb2` | Again, with no other cluster on its CPUs: kills during a start, and a power cut of a peer during a catch-up | 5,670/s | 1.3 M | 90; 67 | None. No request failed. The slowest took 2.1 s. |
 
 The runs with planned changes send only 1.5% of the transactions across customers to the hot customers, in place of 30%.
 
@@ -51,17 +53,17 @@ The runs with planned changes send only 1.5% of the transactions across customer
 |---|---|
 | On `0a797cb9`, payments across customers collapsed on the hottest customers, and did not recover. Callers repeated each `outcome_unknown` with its key, as the manual says, and thousands of such calls stayed open. Writes of the 16 hottest took 18 s on average, and those of cold customers 27 ms. | Fixed in `d2d31214`. With the same mix at 6% less load, the final runs recovered after each fault. |
 | That run also reported one lost write, one partial transaction and two wrong feed copies. | False: those calls were still open during the final scans, which returned the state just before them. The recorder now ends all retries first. |
-| The 223 failures came within 9 s, while the whole test suite began on the same CPUs. Steps of the loop took 120 ms with under 3 ms of CPU time. | The cause is inferred. |
-| In the run of 467 s, `eu` answered almost nothing for 10 s during the kills at a start, and for 50 s after the power cut during a catch-up. Two other clusters were starting on the same CPUs, and border links timed out too. | The cause is inferred. |
+| The 223 failures came within 9 s, while the whole test suite began on the same CPUs. Steps of the loop took 120 ms with under 3 ms of CPU time. | The cause is inferred. No request failed in the drain on `77245fb2`, which had its own CPUs. |
+| In the run of 467 s, `eu` answered almost nothing for 10 s during the kills at a start, and for 50 s after the power cut during a catch-up. Two other clusters were starting on the same CPUs, and border links timed out too. | The cause is inferred. One repetition without those clusters had no stall. It also had a fifth of the history, and another seed. |
 | One planted violation was first reported under another name, because a loop ended at its first finding. | The checker was corrected, and run again on that record. |
 
 ### Scripts of earlier bugs, and the remaining fixes
 
 All six black-box checks of known bugs pass: readiness with slow disks on `e1fe4c8d`, and the others on `77245fb2`.
 
-Of 110 scripts that each reproduced a bug of an earlier release, 58 ran, on `e1fe4c8d`, `d33f071c` or `77245fb2`. None shows its bug. One no longer applies, because it waits for a half-restored
-customer to be served. Six needed changes for this release: the attestations and the exit code of `region recover`, the audit directory, a constructor of `RequestOptions`, and a timeout of 120 s
-in place of 40 s for a recovery of seven nodes on a busy machine. **The other 52 did not run,** for lack of CPU time. Most of those are about memory, overload, full disks, slow links and recoveries that hang.
+Of 110 scripts that each reproduced a bug of an earlier release, 75 ran, on `e1fe4c8d`, `d33f071c` or `77245fb2`. None shows its bug. One no longer applies, because it waits for a half-restored
+customer to be served. Some needed changes for this release: the attestations and the exit code of `region recover`, the audit directory, a constructor of `RequestOptions`, and a timeout of 120 s
+in place of 40 s for a recovery of seven nodes on a busy machine. **The other 35 did not run,** for lack of CPU time. Most of those are about memory, overload, full disks, slow links and recoveries that hang.
 
 These fixes had not been [tried on real processes](checks-of-0.4.0.md). Each passed on `e1fe4c8d`. Two first attempts timed out beside a fault test with a higher priority, and were repeated.
 
