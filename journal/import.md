@@ -27,3 +27,14 @@ CPU-bound, and the command used three of the eight cores, mostly for garbage col
 
 **What remains.** A customer of one record costs two replicated transactions, a creation and a write, so its rate is a rate
 of transactions. A request that creates and writes at once would halve them; it needs a new command in the core.
+
+## Import, export and bulk moves in 0.4.0
+
+One run at `37db7914` had nine local nodes and the command on eight cores, beside a test suite on the others. There were 30,000 customers of 33 values of 128 bytes. Times include the command's start.
+
+| Command | Seconds | Rate |
+|---|---|---|
+| `import`, the first after the nodes' start | 13.6 | 73,000 records/s |
+| `export` | 13.8 | 72,000 records/s |
+| `customer move --from`, 15,000 customers to `us`; to `br` | 31.0; 33.8 | 483 and 443 moves/s, below the 550 that are required |
+| `receipt verify` of 15,000 receipts | 12.2 | 1,200/s |
