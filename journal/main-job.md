@@ -206,3 +206,44 @@ A last comparison of that time with 0.3.0, at 250,000/s, left no record.
 | The same | 240,000; **full** | 2, 1, 1 | 0.01 | 2.5 / 10.4 | 5.1 | Failed in `eu-3` only |
 
 A sampler read the threads' statistics and two nodes' metrics in every window. These runs did not alternate with 0.3.0.
+
+The full runs in detail:
+
+| Operations/s | 240,000 | 240,000 | 300,000 | 400,000 |
+|---|---|---|---|---|
+| Commit | `ae43f0f9` | `ae43f0f9` | `ae43f0f9` | `1cc975c1` |
+| Result | **Passed** | Failed | Failed | Failed |
+| Read p50; p99 | 0.8; 1.9 | 0.8; 2.5 | 0.7; 18 | 0.9; 6.4 |
+| Write p50; p99; p99.9 | 2.3; 9.5; 32 | 2.4; 10.4; 32 | 2.7; 74; 1,008 | 3.1; 34; 117 |
+| Longest write outage, ms | 609 | 530 | 1,238 | 608 |
+| Catch-up of `eu-1`, s | 45 | 48 | 48 | 59 |
+| Stall of a re-home; of a move, p99 in ms | 44; 326 | 44; 326 | 66; 348 | 62; 362 |
+| Time to `done`, p99 of all moves in s | 2.9 | 3.1 | 4.5 | 7.2 |
+| Shard µs per read; per write on three replicas; per cycle | 4.4; 35; 51 | 4.6; 37; 53 | 4.5; 33; 52 | 4.5; 31; 57 |
+| Server cores, with [spinning](architecture.md) | 14.6 | 14.9 | 15.5 | 16.0 |
+| Generator and client per operation, µs | 14.5 | 15.2 | 18.2 | 14.0 |
+| Device KB per write (**missed:** the limit is 4) | 5.1 | 5.1 | 4.7 | 4.9 |
+
+## Fourth round
+
+The data path did not change. The stall that failed the full runs is [the machine's](write-tail.md#fourth-round-the-periodic-stall-is-the-machines), so the load was lowered.
+The first row had its own machine. The others ran in this order on one, whose memory had been touched before. None had a violation or a miss.
+
+| Version | Operations/s; nodes | Steal | p99 | Outage, ms | Shard µs per operation | Server cores | Generator µs | KB per write | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `e1fe4c8d` | 300,000; 2, 1, 1, pinned | 0.02 | 2.0 / 15.9 | 600 | 9.0 | 15.3 | 14.6 | 4.8 | Failed the write p99 everywhere |
+| `77245fb2` | 200,000; the same | 0.04 | 2.0 / 6.2 | 525 | 11.3 | 14.7 | 17.6 | 5.4 | **Passed** |
+| 0.3.0 | 200,000; 1, 1, 1 | 0.01 | 2.3 / 5.9 | 712 | 10.3 | 11.7 | 13.0 | 5.8 | **Passed** |
+| `77245fb2` | 200,000; 2, 1, 1, pinned | 0.01 | 2.0 / 6.1 | 527 | 10.6 | 14.6 | 16.3 | 5.4 | **Passed** |
+| `77245fb2` | The same | 0.00 | 1.9 / 5.7 | 482 | 9.8 | 14.5 | 15.4 | 5.4 | **Passed** |
+
+0.3.0 ran once instead of three times, for lack of time. **These runs show no gain in passing load over it.** Its shard time lies within the range of the others, in another layout,
+so the limit of 3% for unused features is neither shown nor refuted. The write p99 leaves room for a higher load, but none between 200,000 and 300,000/s was run on this commit.
+
+| Missed minimum | What bounds it |
+|---|---|
+| 600,000/s | First the disk's periodic stall, from about 240,000/s. Then the loops: at 9 µs per operation, the two survivors of `us` would need 0.95 cores each before their cycles (extrapolated). |
+| Shard time of 5.5 µs | A write takes 32 to 42 µs on three replicas, with [a flat profile](write-cost.md). |
+| Generator and client, 8 µs | Not profiled again. It falls as batches grow: 15 to 18 µs at 200,000/s, and 14 at 400,000/s. |
+| 4 KB per write | Each replica writes a value to its log and to its store, and a commit fills whole blocks. |
+| 198 clients at 400,000/s | Not run again; nine clients fail below that load. |

@@ -203,3 +203,5 @@ The re-home stall p99 was 51, 63 and 56 ms against 55 and 47, so the short runs 
 | | The same, with a generator that keeps more requests outstanding | 6 | Failed: 8.0 s, and 91,000 misses |
 
 On 6 cores, about 2 s pass until a node opens its shards, and 3.3 s until it listens. The compiler then takes 0.8 of each node's 2 cores, beside the backlog of requests.
+
+On 20 cores, `77245fb2` sizes a starting heap by its log. `scale-restart` still failed, with 14.8 s and 66,000 misses. The nodes listened 6.1 s after opening their shards, of which the loops were idle for 2 s.
