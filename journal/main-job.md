@@ -220,7 +220,7 @@ The full runs in detail:
 | Stall of a re-home; of a move, p99 in ms | 44; 326 | 44; 326 | 66; 348 | 62; 362 |
 | Time to `done`, p99 of all moves in s | 2.9 | 3.1 | 4.5 | 7.2 |
 | Shard µs per read; per write on three replicas; per cycle | 4.4; 35; 51 | 4.6; 37; 53 | 4.5; 33; 52 | 4.5; 31; 57 |
-| Server cores, with [spinning](architecture.md) | 14.6 | 14.9 | 15.5 | 16.0 |
+| Server cores, with [spinning](../docs/architecture.md) | 14.6 | 14.9 | 15.5 | 16.0 |
 | Generator and client per operation, µs | 14.5 | 15.2 | 18.2 | 14.0 |
 | Device KB per write (**missed:** the limit is 4) | 5.1 | 5.1 | 4.7 | 4.9 |
 
