@@ -24,8 +24,11 @@ public record FeatureSet(
     /** Level 1 adds {@link Topology#addedJurisdictions} and {@link #jurisdictions} to topology files and maps. */
     public static final int ADDED_JURISDICTIONS_LEVEL = 1;
 
+    /** Level 2 adds the entries, messages and files that release 0.4.0 cannot read. */
+    public static final int RELEASE_0_5_LEVEL = 2;
+
     /** The highest level of this release, at which a new cluster starts. */
-    public static final FeatureSet HIGHEST = new FeatureSet(ADDED_JURISDICTIONS_LEVEL, List.of());
+    public static final FeatureSet HIGHEST = new FeatureSet(RELEASE_0_5_LEVEL, List.of());
 
     public FeatureSet {
         jurisdictions = jurisdictions == null ? List.of() : List.copyOf(jurisdictions);

@@ -49,6 +49,11 @@ public final class LocalShard {
         return location.jurisdiction();
     }
 
+    /** Returns whether the formats of feature level {@code level} may be written and sent. */
+    public boolean isLevelActive(int level) {
+        return getJurisdiction().features().active().level() >= level;
+    }
+
     public NodeFeatures encodeFeatures() {
         return getJurisdiction().features().encode(FeatureSet.getSupported(topology));
     }

@@ -167,6 +167,15 @@ final class FaultScript {
         });
     }
 
+    /** Like {@link #run}, in a cluster whose active level is {@code featureLevel}. */
+    static void runAtLevel(int featureLevel, Consumer<FaultScript> steps) {
+        runWithoutCustomer(
+                ScaleSimulation.createTopology(1, PARTITION_COUNT, featureLevel), ShardSettings.DEFAULT, script -> {
+                    script.initializeCustomer();
+                    steps.accept(script);
+                });
+    }
+
     /** Like {@link #run}, in a cluster whose first disks all have id 1. */
     static void runWithLegacyDiskIds(int nodesPerRegion, Consumer<FaultScript> steps) {
         FaultScript script = new FaultScript(

@@ -192,7 +192,7 @@ class RollingUpgradeTest {
     }
 
     private static void runScript(Consumer<FaultScript> steps) {
-        FaultScript.run(script -> {
+        FaultScript.runAtLevel(0, script -> {
             script.cluster.frameListeners.add((sender, receiver, _, frame) -> checkFrame(sender, receiver.node, frame));
             steps.accept(script);
         });

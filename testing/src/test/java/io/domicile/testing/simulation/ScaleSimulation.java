@@ -5,6 +5,8 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.CatalogAgent;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -137,6 +139,10 @@ final class ScaleSimulation {
     }
 
     static Topology createTopology(int nodesPerRegion, int partitionCount) {
+        return createTopology(nodesPerRegion, partitionCount, FeatureSet.HIGHEST.level());
+    }
+
+    static Topology createTopology(int nodesPerRegion, int partitionCount, int featureLevel) {
         List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
         for (String jurisdiction : Scenario.JURISDICTIONS) {
             List<Topology.Region> regions = new ArrayList<>();
@@ -150,7 +156,8 @@ final class ScaleSimulation {
                                         new Topology.Node(firstId + index, region + "-" + index, region, 0, 0, 0))
                                 .toList()));
             }
-            jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions));
+            jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions)
+                    .withFeatures(FeatureState.createActive(new FeatureSet(featureLevel, List.of()))));
         }
         return new Topology("simulation", partitionCount, 1, jurisdictions, List.of());
     }

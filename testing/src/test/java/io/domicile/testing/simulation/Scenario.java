@@ -5,6 +5,8 @@ import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -144,7 +146,8 @@ record Scenario(
                 }
                 regions.add(new Topology.Region(region, nodes));
             }
-            jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions));
+            jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions)
+                    .withFeatures(FeatureState.createActive(FeatureSet.HIGHEST)));
         }
         return new Topology("simulation", shardCount * partitionsPerShard, shardCount, jurisdictions, List.of());
     }

@@ -1,0 +1,7 @@
+package io.domicile.testing.acceptance;
+
+class UpgradeFifthReleaseIT extends UpgradeIT {
+    UpgradeFifthReleaseIT() {
+        super(Release.FIFTH);
+    }
+}
