@@ -28,6 +28,10 @@
     <module name="MethodLength">
       <property name="max" value="120"/>
     </module>
+    <module name="MatchXpath">
+      <property name="query" value="//ANNOTATION[./IDENT[@text='ExpectedToFail'] and not(.//IDENT[@text='KnownBugException'])]"/>
+      <message key="matchxpath.match" value="@ExpectedToFail needs withExceptions = KnownBugException.class."/>
+    </module>
     <module name="TodoComment">
       <property name="format" value="\b(TODO|FIXME)\b"/>
     </module>
