@@ -665,7 +665,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: At most 255 bytes, bare or in double quotes; both spellings are one key. Use quoted ASCII without spaces or question marks. Repeating a request within 24 h returns its first result, a failed condition too. A read or an abort ignores it.
+      description: At most 255 bytes of UTF-8, bare or in double quotes; both spellings are one key. Use quoted ASCII without spaces or question marks. Repeating a request within 24 h returns its first result, a failed condition too. A read or an abort ignores it.
       schema: {type: string, minLength: 1}
     IfMatch:
       name: If-Match

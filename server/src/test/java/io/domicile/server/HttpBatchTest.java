@@ -11,6 +11,7 @@ import io.domicile.client.ScanQuery;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,17 @@ class HttpBatchTest extends ClusterFixture {
                         Operation.add("balance", 100),
                         Operation.put("ledger/1", Contents.ofUtf8("first")),
                         Operation.put("ledger/2", Contents.ofUtf8("second"))));
+    }
+
+    @Test
+    void refusesAKeyThatTheHeaderCannotRepeat() throws IOException, InterruptedException {
+        String[] calls = Stream.of("pay 1", "pay-1 ", "pay-1\\t", "pay-1\\n", "pay?", "\\u0022pay-1", "überweisung-1")
+                .map(key -> DEPOSIT.replace("deposit", key))
+                .toArray(String[]::new);
+
+        assertThat(listStatuses(sendBatch(200, "eu-app", calls).get("outcomes")))
+                .containsExactly(400, 400, 400, 400, 400, 400, 200);
+        assertThat(client.get("eu:bob", "points").value().parseLong()).isEqualTo(5);
     }
 
     @Test

@@ -94,6 +94,8 @@ final class BatchEndpoint {
             return options;
         } else if (call.idempotencyKey().isEmpty()) {
             throw RequestHead.reportInvalid("idempotency_key is empty");
+        } else if (call.scan() == null) {
+            ClientDefects.checkBatchKey(call.idempotencyKey());
         }
         return new RequestOptions(
                 Contents.ofUtf8(call.idempotencyKey()),

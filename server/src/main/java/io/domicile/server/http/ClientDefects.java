@@ -3,6 +3,8 @@ package io.domicile.server.http;
 import static io.domicile.server.http.RequestHead.reportInvalid;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import io.domicile.protocol.IdempotencyKeys;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
@@ -65,15 +67,39 @@ final class ClientDefects {
         return character == ' ' || character == '\t';
     }
 
-    /** Throws {@code invalid_argument} if the key may have lost characters. */
+    /** Throws {@code invalid_argument} if the key may have lost characters, or is another key in a body. */
     static void checkIdempotencyKey(HttpHeaders headers) {
         String key = headers.get(KEY_HEADER, "");
+        if (!ByteString.copyFrom(key, ISO_8859_1).isValidUtf8()) {
+            throw reportInvalid("Idempotency-Key is not valid UTF-8; HTTP libraries send non-ASCII characters as"
+                    + " ISO-8859-1, so use an ASCII key");
+        }
+        refuseReplacements(KEY_HEADER, key);
+    }
+
+    /** Throws {@code invalid_argument} unless a header can repeat {@code key}, that of a call in a batch. */
+    static void checkBatchKey(String key) {
+        refuseReplacements("idempotency_key", key);
+        if (key.chars().anyMatch(Character::isISOControl)) {
+            throw reportInvalid("idempotency_key contains a control character, which an Idempotency-Key cannot repeat");
+        }
+        checkQuotes("idempotency_key", ByteString.copyFromUtf8(key));
+    }
+
+    static void checkQuotes(String name, ByteString key) {
+        if (key.byteAt(0) == '"' && IdempotencyKeys.unquoteKey(key) == null) {
+            throw reportInvalid("an " + name + " that starts with a quote must be one structured-field string"
+                    + " (RFC 9651) without parameters");
+        }
+    }
+
+    private static void refuseReplacements(String name, String key) {
         if (key.contains(" ")) {
-            throw reportInvalid("Idempotency-Key contains a space, which Jetty sends for a non-ASCII character;"
+            throw reportInvalid(name + " contains a space, which Jetty sends for a non-ASCII character;"
                     + " use an ASCII key without spaces");
         }
         if (key.contains("?")) {
-            throw reportInvalid("Idempotency-Key contains '?', which HTTP libraries send for a non-ASCII character;"
+            throw reportInvalid(name + " contains '?', which HTTP libraries send for a non-ASCII character;"
                     + " use an ASCII key without '?'");
         }
     }

@@ -254,10 +254,7 @@ final class RequestHead {
             throw reportInvalid("Idempotency-Key is empty");
         }
         ByteString spelling = ByteString.copyFrom(key, ISO_8859_1);
-        if (key.startsWith("\"") && IdempotencyKeys.unquoteKey(spelling) == null) {
-            throw reportInvalid("an Idempotency-Key that starts with a quote must be one structured-field string"
-                    + " (RFC 9651) without parameters");
-        }
+        ClientDefects.checkQuotes("Idempotency-Key", spelling);
         // The spelling is kept, since each may have a stored result. Quotes and escapes do not count toward the limit.
         ByteString bare =
                 spelling.size() > Limits.MAX_IDEMPOTENCY_KEY_BYTES ? IdempotencyKeys.findOtherSpelling(spelling) : null;

@@ -2,6 +2,7 @@ package io.domicile.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.DomicileException;
@@ -415,6 +416,17 @@ class HttpConnectionTest {
     @Test
     void refusesAnIdempotencyKeyWhoseLastCharacterJettyHasReplaced() {
         assertThat(sendKey("Jetty/12.0.22", "pay- ")).startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void refusesAnIdempotencyKeyThatIsNotUtf8() {
+        sendKey("curl/8", new String("überweisung-17".getBytes(UTF_8), ISO_8859_1));
+        completeLastCall();
+
+        assertThat(sendKey("Python-urllib/3.11", "überweisung-17"))
+                .startsWith("HTTP/1.1 400")
+                .contains("UTF-8");
+        assertThat(calls).hasSize(1);
     }
 
     @Test
