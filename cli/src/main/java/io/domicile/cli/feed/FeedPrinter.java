@@ -9,6 +9,7 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.protocol.Digest;
 import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.StrictJson;
 import java.io.ByteArrayOutputStream;
@@ -18,8 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -41,6 +45,9 @@ public final class FeedPrinter {
     @Option(names = "--follow", description = "Keep printing new events until interrupted.")
     private boolean follows;
 
+    /** The command waits only once for each postponed snapshot, since a quarantine can last for ever. */
+    private final Set<Digest> postponedDigests = new HashSet<>();
+
     private record FeedCheckpoint(int formatVersion, List<String> cursors) {}
 
     /** Prints {@code events} as JSON Lines, or fails if standard output is closed or full. */
@@ -60,20 +67,46 @@ public final class FeedPrinter {
         try (FileChannel _ = FileLocks.lockCheckpoint(checkpointFile)) {
             List<String> cursors = new ArrayList<>(loadCursors(client));
             saveCursors(cursors);
-            long endTime = follows ? Long.MAX_VALUE : readCurrentTime(client);
+            long[] endTimes = new long[cursors.size()];
+            Arrays.fill(endTimes, follows ? Long.MAX_VALUE : readCurrentTime(client));
+            OutputFile.terminateLastLine(console);
             Queue<Integer> openRanges =
                     new ArrayDeque<>(IntStream.range(0, cursors.size()).boxed().toList());
             while (!openRanges.isEmpty()) {
                 int range = openRanges.remove();
                 FeedPage page = Retries.sendRequest(() -> client.readChanges(cursors.get(range)));
                 printEvents(console, page.events());
+                if (checkpointFile != null && !page.events().isEmpty()) {
+                    OutputFile.syncFile();
+                }
                 cursors.set(range, page.cursor());
                 saveCursors(cursors);
-                if (page.resolvedTime() < endTime) {
+                if (!follows) {
+                    endTimes[range] = Math.max(endTimes[range], findCompleteTime(client, page));
+                }
+                if (page.resolvedTime() < endTimes[range]) {
                     openRanges.add(range);
                 }
             }
         }
+    }
+
+    /** Returns the resolved time at which the reader has all records of the snapshots in {@code page}, or 0. */
+    private long findCompleteTime(BlockingClient client, FeedPage page) {
+        long completeTime = 0;
+        boolean hasNewPostponement = false;
+        for (FeedEvent event : page.events()) {
+            if (event instanceof FeedEvent.Snapshot snapshot) {
+                if (snapshot.customerId().isEmpty()) {
+                    hasNewPostponement |= postponedDigests.add(snapshot.digest());
+                } else if (!snapshot.isLast()) {
+                    completeTime = Math.max(completeTime, page.resolvedTime() + 1);
+                } else if (snapshot.completeTime() > snapshot.time()) {
+                    completeTime = Math.max(completeTime, snapshot.completeTime());
+                }
+            }
+        }
+        return hasNewPostponement ? Math.max(completeTime, readCurrentTime(client)) : completeTime;
     }
 
     /** Returns the present on the cluster's clock, which can differ from this machine's. */
