@@ -77,6 +77,8 @@ public final class BackupRestorer {
                 requiredVersion == null || customerIds.size() == 1, "--if-version needs one customer");
         try (Router router = connection.connectForContents(Role.ADMIN, TransferProgress::configureClient);
                 BackupReader reader = new BackupReader(router, console, selection.getAgentName(), time, true)) {
+            // Otherwise the fastest of the concurrent previews would select the jurisdiction.
+            customerIds.forEach(id -> router.selectJurisdiction(Router.getIssuer(id)));
             List<Outcome> previews = runConcurrently(
                     customerIds,
                     id -> runStep(router, reader, id, "previewed", (plan, backup, version) -> {
