@@ -153,6 +153,12 @@ public final class MapEdits {
                 "a region named '" + newName
                         + "' exists or existed; choose a new name, so that the certificates of a replaced region stay invalid");
         requireOwnName(topology, location.jurisdiction(), newName);
+        for (Topology.Backup backup : location.jurisdiction().listActiveBackups()) {
+            require(
+                    !backup.region().equals(oldName),
+                    "backup agent %s has a certificate of region %s, which the nodes would refuse; add an agent in another region, destroy this one's repository, and run 'backup remove %s'"
+                            .formatted(backup.name(), oldName, backup.name()));
+        }
         requireCurrentReports(view);
         List<Node> oldNodes = location.getRegion().nodes();
         for (Node node : oldNodes) {

@@ -160,6 +160,22 @@ class MapEditsTest {
     }
 
     @Test
+    void refusesReplacementOfRegionWithActiveBackupAgent() {
+        Topology.Backup agent = new Topology.Backup("vault", "eu-1", "host", 7190, "00000000000000ff", 60, false);
+        List<NodeAddress> addresses = List.of(cluster.createAddress());
+        cluster.editMap(topology -> BackupEdits.addBackup(topology, agent));
+        stopNodes("eu-1-0", "eu-1-1");
+        ClusterView lost = cluster.observeNodes();
+
+        assertRefused(
+                topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", addresses, lost), "backup remove vault");
+
+        cluster.editMap(topology -> BackupEdits.retireBackup(topology, "eu", "vault"));
+        cluster.editMap(topology -> MapEdits.replaceRegion(topology, "eu-1", "eu-new", addresses, lost));
+        assertThat(cluster.getMap().regions().get(1).name()).isEqualTo("eu-new");
+    }
+
+    @Test
     void nodeAddedAfterRecoveryGetsNoIdOfLostNode() {
         Topology recovered = cluster.topology.withJurisdiction(
                 new MapDraft(cluster.topology, cluster.getMap()).build(1_000_000_000));

@@ -2,12 +2,12 @@ package io.domicile.server.backup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupShard;
-import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupPage;
@@ -16,6 +16,8 @@ import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupRequest;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
+import io.domicile.server.limits.ConnectionLimit;
+import io.domicile.server.limits.PortLimits;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;
@@ -29,6 +31,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -41,10 +44,13 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP port of an agent, which only the command line uses. An admin or a node of its jurisdiction posts a {@link BackupRequest}. The answer is
@@ -57,18 +63,25 @@ public final class AgentApi {
     private static final int MAX_REQUEST_BYTES = 16 << 10;
 
     private final TlsContexts tls;
-    private final Supplier<Topology> topologySource;
+    private final DomicileClient client;
     private final List<AgentShard> shards;
+    private final EventLoopGroup loops;
+    private final AgentAuthorizer authorizer;
+    private final PortLimits limits = PortLimits.createForProcess("port");
 
-    AgentApi(TlsContexts tls, Supplier<Topology> topologySource, List<AgentShard> shards) {
+    AgentApi(TlsContexts tls, DomicileClient client, List<AgentShard> shards) {
         this.tls = tls;
-        this.topologySource = topologySource;
+        this.client = client;
         this.shards = shards;
+        loops = EventLoops.createGroup("backup-http", shards.size());
+        authorizer = new AgentAuthorizer(tls, client, loops.next());
     }
 
     void bindPort(String host, int port) throws IOException {
+        authorizer.startSurveys();
+        limits.startShedding(loops);
         ChannelFuture binding = new ServerBootstrap()
-                .group(EventLoops.createGroup("backup-http", shards.size()))
+                .group(loops)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -81,6 +94,7 @@ public final class AgentApi {
                                         new HttpServerKeepAliveHandler(),
                                         new HttpObjectAggregator(MAX_REQUEST_BYTES),
                                         new RequestHandler());
+                        limits.handshakes().addAnonymousChannel(channel);
                     }
                 })
                 .bind(host, port)
@@ -91,16 +105,8 @@ public final class AgentApi {
         }
     }
 
-    private CompletableFuture<? extends MessageLite> executeRequest(Identity caller, FullHttpRequest http) {
-        Topology topology = topologySource.get();
-        if (caller.isRevoked(topology)) {
-            throw new DomicileException(ErrorCode.PERMISSION_DENIED, caller.describeRevocation());
-        } else if (!caller.role().hasPermission(Permission.RESTORE_DATA)) {
-            throw new DomicileException(
-                    ErrorCode.PERMISSION_DENIED,
-                    caller.role().describeRefusal("a request to a backup agent", Permission.RESTORE_DATA));
-        }
-        BackupRequest request = parseRequest(http);
+    private CompletableFuture<? extends MessageLite> executeRequest(BackupRequest request) {
+        Topology topology = client.getTopology();
         return switch (request.getCommandCase()) {
             case QUERY -> {
                 BackupQuery query = request.getQuery();
@@ -116,13 +122,14 @@ public final class AgentApi {
         };
     }
 
+    /** A malformed request has no command. */
     private static BackupRequest parseRequest(FullHttpRequest http) {
         try {
             return http.uri().equals(PATH)
                     ? BackupRequest.parseFrom(ByteBufUtil.getBytes(http.content()))
                     : BackupRequest.getDefaultInstance();
         } catch (InvalidProtocolBufferException _) {
-            throw reportMalformed();
+            return BackupRequest.getDefaultInstance();
         }
     }
 
@@ -137,39 +144,64 @@ public final class AgentApi {
         return new DomicileException(ErrorCode.INVALID_ARGUMENT, "this port serves only the 'backup' commands");
     }
 
-    private static void sendResponse(ChannelHandlerContext context, HttpResponseStatus status, byte[] body) {
+    private static FullHttpResponse createResponse(HttpResponseStatus status, byte[] body) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
         HttpUtil.setContentLength(response, body.length);
-        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        return response;
     }
 
-    private static void sendProblem(ChannelHandlerContext context, DomicileException error) {
-        sendResponse(context, HttpResponseStatus.BAD_REQUEST, StrictJson.encode(ProblemJson.of(error)));
+    private static FullHttpResponse createProblem(Throwable error) {
+        DomicileException problem = switch (error instanceof CompletionException ? error.getCause() : error) {
+            case DomicileException refusal -> refusal;
+            case BackupException failure ->
+                OperatorCalls.createError(
+                        Requests.createFailure(failure.getCode(), String.valueOf(failure.getMessage())));
+            case null, default -> new DomicileException(ErrorCode.UNAVAILABLE, "the request has failed: " + error);
+        };
+        return createResponse(HttpResponseStatus.BAD_REQUEST, StrictJson.encode(ProblemJson.of(problem)));
     }
 
+    /** Serves one request at a time, so a connection retains at most one page. The command line does not pipeline. */
     private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        private ConnectionLimit.@Nullable Entry limitEntry;
+        private boolean hasOpenRequest;
+
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) throws HandshakeException {
-            Identity caller = tls.authenticatePeer(context.pipeline().get(SslHandler.class));
-            try {
-                // The encoding takes a fifth of a page's time, so it does not run on the shard's thread.
-                executeRequest(caller, request)
-                        .whenCompleteAsync(
-                                (result, error) -> {
-                                    if (error instanceof BackupException failure) {
-                                        sendProblem(
-                                                context,
-                                                OperatorCalls.createError(Requests.createFailure(
-                                                        failure.getCode(), String.valueOf(failure.getMessage()))));
-                                    } else {
-                                        sendResponse(context, HttpResponseStatus.OK, result.toByteArray());
-                                    }
-                                },
-                                context.executor());
-            } catch (DomicileException e) {
-                sendProblem(context, e);
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws HandshakeException {
+            if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+                Identity caller = authenticateCaller(context);
+                limits.handshakes().removeChannel(context.channel());
+                limitEntry = limits.addClient(context.channel(), caller);
             }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest http) throws HandshakeException {
+            if (hasOpenRequest) {
+                ConnectionLimit.evictChannel(context.channel());
+                return;
+            }
+            hasOpenRequest = true;
+            Identity caller = authenticateCaller(context);
+            Objects.requireNonNull(limitEntry).markUsed();
+            BackupRequest request = parseRequest(http);
+            // The encoding takes a fifth of a page's time, so it does not run on the shard's thread.
+            authorizer
+                    .authorizeCaller(caller)
+                    .thenCompose(_ -> executeRequest(request))
+                    .whenCompleteAsync(
+                            (result, error) -> context.writeAndFlush(
+                                            error != null
+                                                    ? createProblem(error)
+                                                    : createResponse(HttpResponseStatus.OK, result.toByteArray()))
+                                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                                    .addListener(_ -> hasOpenRequest = false),
+                            context.executor());
+        }
+
+        private Identity authenticateCaller(ChannelHandlerContext context) throws HandshakeException {
+            return tls.authenticatePeer(context.pipeline().get(SslHandler.class));
         }
 
         /** The message may quote a request that was sent without TLS, so it is not logged. */

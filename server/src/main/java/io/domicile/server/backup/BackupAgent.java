@@ -98,7 +98,7 @@ public final class BackupAgent {
             for (int index = 0; index < storedTopology.shardCount(); index++) {
                 shards.add(openShard(index, backup, client));
             }
-            new AgentApi(credentials.getTls(), client::getTopology, shards).bindPort(listenHost, backup.port());
+            new AgentApi(credentials.getTls(), client, shards).bindPort(listenHost, backup.port());
             shards.forEach(AgentShard::start);
             LOG.info(
                     "Backup agent {} of jurisdiction {} listens on port {}",

@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
+import io.domicile.core.catalog.ClusterView;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.NodeMonitor;
@@ -215,7 +216,18 @@ final class MembershipOperator {
                                 || isRestarted(member)
                                 || topology.findNode(address.name()).isPresent()
                         ? getMap(topology)
-                        : MapEdits.replaceRegion(topology, oldName, oldName + "x", List.of(address), view));
+                        : replaceRegionBesideAgents(topology, oldName, address, view));
+    }
+
+    /** A simulated agent has no certificate of a region, so it need not be removed first. */
+    private Topology.Jurisdiction replaceRegionBesideAgents(
+            Topology topology, String oldName, NodeAddress address, ClusterView view) {
+        Topology.Jurisdiction map = getMap(topology);
+        Topology withoutAgents = topology.withMaps(topology.jurisdictions().stream()
+                .map(each -> each.withBackups(List.of()))
+                .toList());
+        return MapEdits.replaceRegion(withoutAgents, oldName, oldName + "x", List.of(address), view)
+                .withBackups(map.backups());
     }
 
     /** Returns whether a recovery has started the destroyed {@code node} again. */

@@ -1,0 +1,125 @@
+package io.domicile.server.backup;
+
+import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Permission;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.transport.Connector;
+import io.domicile.transport.Identity;
+import io.domicile.transport.TlsContexts;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until a node has sent its map.
+ * While no node answers, the stored map's nodes are served, since {@code backup seed} runs then. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A survey never fails, and the schedule ends with the process.
+final class AgentAuthorizer {
+    private static final long SURVEY_INTERVAL_SECONDS = 10;
+
+    private enum MapState {
+        UNKNOWN,
+        /** No node has answered since the start. */
+        STORED,
+        CONFIRMED,
+        /** The nodes refuse the agent's certificate, so it learns of no further revocation. */
+        REFUSED
+    }
+
+    private final TlsContexts tls;
+    private final DomicileClient client;
+    private final EventLoop loop;
+    private volatile MapState mapState = MapState.UNKNOWN;
+    private CompletableFuture<Void> survey = CompletableFuture.completedFuture(null);
+
+    AgentAuthorizer(TlsContexts tls, DomicileClient client, EventLoop loop) {
+        this.tls = tls;
+        this.client = client;
+        this.loop = loop;
+    }
+
+    void startSurveys() {
+        loop.scheduleWithFixedDelay(this::surveyNodes, 0, SURVEY_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** The result fails with a {@link DomicileException} as its cause unless {@code caller} may read the repository. */
+    CompletableFuture<Void> authorizeCaller(Identity caller) {
+        boolean needsSurvey = caller.role().hasPermission(Permission.RESTORE_DATA) && !isMapSufficient(caller);
+        return (needsSurvey ? surveyNodes() : CompletableFuture.completedFuture(null))
+                .thenRun(() -> checkCaller(caller));
+    }
+
+    private boolean isMapSufficient(Identity caller) {
+        MapState state = mapState;
+        return state == MapState.CONFIRMED || (state == MapState.STORED && caller.role() == Role.NODE);
+    }
+
+    private void checkCaller(Identity caller) {
+        Topology topology = client.getTopology();
+        if (caller.isRevoked(topology)) {
+            throw new DomicileException(ErrorCode.PERMISSION_DENIED, caller.describeRevocation());
+        } else if (!caller.role().hasPermission(Permission.RESTORE_DATA)) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED,
+                    caller.role().describeRefusal("a request to a backup agent", Permission.RESTORE_DATA));
+        } else if (mapState == MapState.REFUSED) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "the nodes refuse its certificate, which was revoked or is of a replaced region; add another agent, and remove this one");
+        } else if (!isMapSufficient(caller)) {
+            throw new DomicileException(
+                    ErrorCode.UNAVAILABLE, "it has reached no node since its start, so it may lack revocations");
+        } else if (caller.role() == Role.NODE
+                && topology.findNode(caller.name()).isEmpty()) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "its cluster.json lacks node " + caller.name() + "; restart it with that of the cluster directory");
+        }
+    }
+
+    /** Asks all nodes for their maps, unless that is in progress. The result completes at the first map, or the last failure. */
+    private synchronized CompletableFuture<Void> surveyNodes() {
+        if (survey.isDone()) {
+            CompletableFuture<Void> result = new CompletableFuture<>();
+            survey = result;
+            loop.execute(() -> askNodes(result));
+        }
+        return survey;
+    }
+
+    private void askNodes(CompletableFuture<Void> result) {
+        List<Future<Connector.ClusterDescription>> answers =
+                client.getTopology().findJurisdiction(client.getJurisdiction()).orElseThrow().regions().stream()
+                        .flatMap(region -> region.nodes().stream())
+                        .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                        .map(node -> new Connector(tls).describeCluster(loop, node.host(), node.port()))
+                        .toList();
+        for (Future<Connector.ClusterDescription> answer : answers) {
+            answer.addListener(_ -> {
+                if (answer.isSuccess()) {
+                    client.updateTopology(answer.getNow().getTopology());
+                    mapState = MapState.CONFIRMED;
+                    result.complete(null);
+                } else if (answers.stream().allMatch(each -> each.cause() != null)) {
+                    if (answers.stream().anyMatch(each -> isRevocation(each.cause()))) {
+                        mapState = MapState.REFUSED;
+                    } else if (mapState == MapState.UNKNOWN) {
+                        mapState = MapState.STORED;
+                    }
+                    result.complete(null);
+                }
+            });
+        }
+    }
+
+    /** A refusal has only a text, which every release builds in the same way. */
+    private boolean isRevocation(Throwable error) {
+        return String.valueOf(error.getMessage()).endsWith(tls.getIdentity().describeRevocation());
+    }
+}
