@@ -4,91 +4,162 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Processes of {@link PreviousLevel} and of this version serve together, are rolled back, and are finalized. */
+/** Processes of the previous release and of this version serve together, are rolled back, and are finalized. */
 class RollingUpgradeIT {
+    private static final Function<String[], CommandResult> PREVIOUS = Release.ALL.getLast()::runCommand;
+    private static final Function<String[], CommandResult> CURRENT = CommandResult::runInProcess;
+    private static final String AGENT = "eu-backup-0";
+
     @RegisterExtension
     private static final ClusterExtension CLUSTER = new ClusterExtension();
 
     @TempDir
-    private static Path directory;
+    private Path directory;
 
-    private static PreviousLevel previous;
+    private final List<Long> walletsInFeed = new ArrayList<>();
+    private final List<RestorePoint> restorePoints = new ArrayList<>();
+
+    private record RestorePoint(String time, long minTransferCount) {}
 
     @BeforeAll
-    static void buildPreviousLevel() throws IOException {
-        previous = PreviousLevel.buildJars(directory);
-        CLUSTER.setCommandLine(previous::runCommand);
+    static void selectPreviousRelease() {
+        CLUSTER.setCommandLine(PREVIOUS);
     }
 
     @Test
     void upgradesAndRollsBackWithoutFailedRequest() throws Exception {
-        CLUSTER.setCommandLine(CommandResult::runInProcess);
+        CLUSTER.runLocal("add-backup", "eu");
+        CLUSTER.runLocal("add-backup", "us");
+        CLUSTER.setCommandLine(CURRENT);
         String ukFile = NewJurisdictionIT.writeTopologyFile(directory, "uk").toString();
-        previous.runCommand("local", "add-backup", "eu", "--dir=" + CLUSTER.getDirectory())
-                .requireSuccess();
-        JsonNode agentStatus = CLUSTER.readStatus().at("/backups/0");
-        ProcessHandle agent =
-                ProcessHandle.of(agentStatus.required("pid").asLong()).orElseThrow();
-        try (DepositLoad _ = new DepositLoad(CLUSTER, "load-")) {
+        JsonNode oldAgentStatus = CLUSTER.readStatus().at("/backups/1");
+        ProcessHandle oldAgent =
+                ProcessHandle.of(oldAgentStatus.required("pid").asLong()).orElseThrow();
+        readFeed(PREVIOUS);
+        try (DepositLoad _ = new DepositLoad(CLUSTER, "load-");
+                TransferLoad transfers = new TransferLoad(CLUSTER)) {
+            checkFeatures(PREVIOUS, transfers);
             upgradeRegions(1);
-            assertLevels("1", "0", "0");
+            assertLevels("2", "1", "1");
             assertThat(CLUSTER.runCommand("upgrade", "finalize").stderr())
-                    .contains("check_failed", "us-2-0 runs without feature level 1");
+                    .contains("check_failed", "us-2-0 runs without feature level 2");
+            runCommand(CURRENT, "local", "restart", AGENT).requireSuccess();
+            checkFeatures(CURRENT, transfers);
             upgradeRegions(2);
             upgradeRegions(3);
             assertThat(CLUSTER.runForJson("upgrade", "status").required("obstacles"))
                     .isEmpty();
-            assertThat(CLUSTER.runCommand("jurisdiction", "add", "--topology", ukFile)
-                            .stderr())
-                    .contains("needs feature level 1", "upgrade finalize");
-            // The previous level must read a map, a move and an erasure that this one has written.
+            // The previous release must read a map, a move, a purge and a repository that this one has written.
             CLUSTER.runCommand("cert", "revoke", "eu-1", "former-user", "--unlisted")
                     .requireSuccess();
             moveCustomer("eu:moved-before", "us-2");
+            checkFeatures(CURRENT, transfers);
 
-            RollingRestart.restartRegions(CLUSTER, 1, previous::runCommand);
+            RollingRestart.restartRegions(CLUSTER, 1, PREVIOUS);
+            runCommand(PREVIOUS, "local", "restart", AGENT).requireSuccess();
 
-            assertLevels("0", "1", "1");
+            assertLevels("1", "2", "2");
             moveCustomer("eu:moved-between", "br-1");
-            assertThat(previous.runCommand("get", "eu:moved-before", "key", "--dir=" + CLUSTER.getDirectory())
+            assertThat(runCommand(PREVIOUS, "get", "eu:moved-before", "key")
                             .requireSuccess()
                             .stdout())
                     .startsWith("value");
+            checkFeatures(PREVIOUS, transfers);
             upgradeRegions(1);
-            assertThat(previous.runCommand("upgrade", "finalize", "--dir=" + CLUSTER.getDirectory())
-                            .stderr())
-                    .contains("use that of the new release");
+            runCommand(CURRENT, "local", "restart", AGENT).requireSuccess();
+            assertThat(runCommand(PREVIOUS, "upgrade", "finalize").stderr()).contains("use that of the new release");
 
             JsonNode status = CLUSTER.runForJson("upgrade", "finalize");
 
             assertThat(status.required("finalized").asBoolean()).isTrue();
-            assertThat(status.findValuesAsText("active_level")).hasSize(10).containsOnly("1");
-            ClusterExtension.waitUntil("the exit of the agent of the previous level", () -> !agent.isAlive());
-            assertThat(Path.of(agentStatus.required("directory").asText(), "output.log"))
+            assertThat(status.findValuesAsText("active_level")).hasSize(10).containsOnly("2");
+            ClusterExtension.waitUntil("the exit of the agent of the previous release", () -> !oldAgent.isAlive());
+            assertThat(Path.of(oldAgentStatus.required("directory").asText(), "output.log"))
                     .content()
-                    .contains("requires feature level 1");
+                    .contains("requires feature level 2");
             CLUSTER.runCommand("node", "check-restart", "eu-1-0", "--wait").requireSuccess();
-            assertThat(previous.runCommand("local", "restart", "eu-1", "--dir=" + CLUSTER.getDirectory())
-                            .stderr())
-                    .contains("format_version 3", "no way back");
+            assertThat(runCommand(PREVIOUS, "local", "restart", "eu-1").stderr())
+                    .contains("format_version 4", "no way back");
             CLUSTER.startAllNodes();
+            checkFeatures(CURRENT, transfers);
             CLUSTER.runCommand("jurisdiction", "add", "--topology", ukFile).requireSuccess();
         }
-        assertThat(previous.runCommand("status", "--dir=" + CLUSTER.getDirectory())
-                        .stderr())
-                .as("the reason for the gate")
-                .contains("cluster.json", "unknown");
+    }
+
+    /** Checks a purge, the feed, and all restore points so far. */
+    private void checkFeatures(Function<String[], CommandResult> commandLine, TransferLoad transfers)
+            throws IOException {
+        String purgedId = "eu:purged-" + restorePoints.size();
+        CLUSTER.runCommand("customer", "create", purgedId).requireSuccess();
+        CLUSTER.runCommand("put", purgedId, "key", "kept").requireSuccess();
+        runCommand(commandLine, "customer", "purge", purgedId, "--wait").requireSuccess();
+        assertThat(CLUSTER.runCommand("get", purgedId, "key").stdout()).startsWith("kept");
+
+        long transferCount = transfers.getTransferCount();
+        readFeed(commandLine);
+        assertThat(walletsInFeed)
+                .hasSizeGreaterThanOrEqualTo((int) transferCount)
+                .isEqualTo(
+                        LongStream.rangeClosed(1, walletsInFeed.size()).boxed().toList());
+
+        String time = runCommand(commandLine, "backup", "create", "--region=eu-1")
+                .requireSuccess()
+                .stdout()
+                .strip();
+        restorePoints.add(new RestorePoint(time, transferCount));
+        assertThat(runCommand(commandLine, "backup", "export", purgedId, "--at", time)
+                        .requireSuccess()
+                        .stdout())
+                .contains("kept");
+        for (RestorePoint point : restorePoints) {
+            CommandResult export = runCommand(
+                    commandLine, "backup", "export", TransferLoad.PAYER, TransferLoad.PAYEE, "--at", point.time());
+            List<Long> wallets = parseLines(export).stream()
+                    .filter(line -> line.has("key"))
+                    .map(line -> line.required("value").asLong())
+                    .toList();
+            assertThat(wallets).as("%s", point).containsExactly(-wallets.getLast(), wallets.getLast());
+            assertThat(wallets.getLast()).isGreaterThanOrEqualTo(point.minTransferCount());
+        }
+    }
+
+    private void readFeed(Function<String[], CommandResult> commandLine) throws IOException {
+        for (JsonNode event : parseLines(runCommand(
+                commandLine, "feed", "read", "--region=eu-1", "--checkpoint=" + directory.resolve("feed.json")))) {
+            if (event.path("customer").asText().equals(TransferLoad.PAYEE)) {
+                for (JsonNode value : event.findValues("value_base64")) {
+                    walletsInFeed.add(Long.valueOf(new String(value.binaryValue(), StandardCharsets.UTF_8)));
+                }
+            }
+        }
+    }
+
+    private static List<JsonNode> parseLines(CommandResult result) throws IOException {
+        return ClusterExtension.MAPPER
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(result.requireSuccess().stdout())
+                .readAll();
+    }
+
+    private static CommandResult runCommand(Function<String[], CommandResult> commandLine, String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.add("--dir=" + CLUSTER.getDirectory());
+        return commandLine.apply(command.toArray(String[]::new));
     }
 
     private static void upgradeRegions(int regionNumber) {
-        RollingRestart.restartRegions(CLUSTER, regionNumber, CommandResult::runInProcess);
+        RollingRestart.restartRegions(CLUSTER, regionNumber, CURRENT);
     }
 
     private static void moveCustomer(String customerId, String home) {
@@ -107,6 +178,6 @@ class RollingUpgradeIT {
         for (int index = 0; index < 9; index += 3) {
             assertThat(levels.subList(index, index + 3)).containsExactly(levelsByRegion);
         }
-        assertThat(status.findValuesAsText("required_level")).containsOnly("0");
+        assertThat(status.findValuesAsText("required_level")).containsOnly("1");
     }
 }
