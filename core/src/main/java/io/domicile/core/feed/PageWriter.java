@@ -178,17 +178,20 @@ final class PageWriter {
         return false;
     }
 
-    /** Follows the chain from {@code knownTime} to the end of the window or of the page, or to a break. */
+    /**
+     * Follows the chain from {@code knownTime} to the end of the window or of the page, or to a break. Any read can find damage, so
+     * the window passes a change only once the page has its event.
+     */
     private void writeChanges(long knownTime) {
         ByteString customerId = journal.readCustomerId(digest, /* fillsCache= */ true);
-        window.setCustomerTime(knownTime);
+        long[] scannedTime = {knownTime};
         List<JournalReader.Entry> breaks = new ArrayList<>(1);
         List<JournalReader.Entry> changes = new ArrayList<>(1);
         journal.visitRecentEntries(digest, knownTime, header.getCommitTime(), entry -> {
-            if (entry.followsTime(window.getCustomerTime()) && entry.time() > endTime) {
-                window.setCustomerTime(endTime);
+            if (entry.followsTime(scannedTime[0]) && entry.time() > endTime) {
+                scannedTime[0] = endTime;
                 return false;
-            } else if (!entry.followsTime(window.getCustomerTime()) || entry.isExpired(header)) {
+            } else if (!entry.followsTime(scannedTime[0]) || entry.isExpired(header)) {
                 return !breaks.add(entry);
             }
             if (entry.record().getMutationsCount() > 0
@@ -196,7 +199,7 @@ final class PageWriter {
                 changes.add(entry);
             }
             remainingBytes -= entry.sizeBytes();
-            window.setCustomerTime(entry.time());
+            scannedTime[0] = entry.time();
             return entry.time() < header.getCommitTime() && !isFull();
         });
         long systemBytes = 0;
@@ -204,13 +207,14 @@ final class PageWriter {
             ChangeEvent.Builder event = change.toEvent(digest, customerId);
             systemBytes += addSystemRecords(event, change);
             page.addEvents(event);
+            window.setCustomerTime(change.time());
             if (systemBytes >= MAX_SYSTEM_BYTES) {
-                window.setCustomerTime(change.time());
                 remainingBytes = 0;
                 return;
             }
         }
-        long time = window.getCustomerTime();
+        long time = scannedTime[0];
+        window.setCustomerTime(time);
         if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
             startSnapshot(breaks.isEmpty() ? null : breaks.getFirst(), customerId);
         }

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.catalog.BackupEdits;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPosition;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -185,6 +188,28 @@ class BackupTest {
 
             script.waitUntil(() -> listValues(readNewest(script, agent)).equals(List.of("new")));
             script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
+            awaitBackup(script, checkers.get(EU));
+        });
+    }
+
+    @Test
+    void storesChangeWhoseResultIsDamagedOnOneReplica() {
+        runWithBackups(HOUR_SECONDS, (script, checkers) -> {
+            SimulatedBackupAgent agent = checkers.get(EU).agent;
+            agent.stop(false);
+            Request keyedPut = script.createPut("payment", "40").toBuilder()
+                    .setIdempotencyKey(ByteString.copyFromUtf8("payment"))
+                    .build();
+            assertThat(script.call(EU, keyedPut).hasTransaction()).isTrue();
+            script.write(EU, "key", "new");
+            BooleanSupplier hasFailedRead =
+                    FeedTest.damageFirstRead(script, key -> SystemKeys.isBackedUp(Slice.copyOf(key)));
+
+            agent.start();
+
+            script.waitUntil(hasFailedRead);
+            script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
+            script.runForMillis(3_000);
             awaitBackup(script, checkers.get(EU));
         });
     }

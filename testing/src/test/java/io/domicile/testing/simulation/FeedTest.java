@@ -5,7 +5,9 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.catalog.MapEdits;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
@@ -24,7 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +119,39 @@ class FeedTest {
         assertThat(MutatedProduct.createRunner(DepartureRunner.class, List.of(bug), workDirectory)
                         .apply(0))
                 .isEqualTo("RESIDENCY");
+    }
+
+    /** It has several rounds, because the consumer discards some pages. */
+    @Test
+    void sendsChangesThatPrecedeDamagedJournalRecord() {
+        runWithConsumer(900, ShardSettings.DEFAULT, (script, consumer) -> {
+            AppliedHistory history = script.cluster.monitor.recordHistory(EU);
+            for (int round = 0; round < 4; round++) {
+                consumer.setPaused(true);
+                script.runForMillis(2_000);
+                IntStream.range(0, 3).forEach(index -> script.write(EU, "early" + index, "value"));
+                long damagedTime = history.getStates(script.customer.digest()).lastKey();
+                // A reader looks up the last few journal records by their keys, and scans only for more.
+                IntStream.range(0, 7).forEach(index -> script.write(EU, "late" + index, "value"));
+                script.runForMillis(2_000);
+                BooleanSupplier hasFailedRead = damageFirstRead(script, SystemKeys.forJournal(damagedTime)::equals);
+
+                consumer.setPaused(false);
+
+                awaitConsumer(script, consumer);
+                assertThat(hasFailedRead.getAsBoolean()).isTrue();
+            }
+        });
+    }
+
+    /** Damages the first replica of {@code eu} that reads a selected key. The result tells whether one has. */
+    static BooleanSupplier damageFirstRead(FaultScript script, Predicate<ByteString> keySelector) {
+        List<DamageOnRead> faults = script.cluster.listNodes(EU).stream()
+                .map(node -> node.findShard(0).damageOnRead)
+                .toList();
+        BooleanSupplier hasFailedRead = () -> faults.stream().anyMatch(DamageOnRead::hasFailed);
+        faults.forEach(fault -> fault.scheduleDamage(key -> !hasFailedRead.getAsBoolean() && keySelector.test(key)));
+        return hasFailedRead;
     }
 
     /** The repair commits nothing, so no journal record leads the feed to the customer. */
@@ -244,8 +281,13 @@ class FeedTest {
     }
 
     private static void runWithConsumer(int retentionSeconds, BiConsumer<FaultScript, FeedConsumer> steps) {
+        runWithConsumer(retentionSeconds, SMALL_PAGES, steps);
+    }
+
+    private static void runWithConsumer(
+            int retentionSeconds, ShardSettings settings, BiConsumer<FaultScript, FeedConsumer> steps) {
         Topology topology = FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), retentionSeconds);
-        FaultScript.runWithoutCustomer(topology, SMALL_PAGES, script -> {
+        FaultScript.runWithoutCustomer(topology, settings, script -> {
             FeedConsumer consumer = startConsumer(script);
             script.initializeCustomer();
             awaitConsumer(script, consumer);

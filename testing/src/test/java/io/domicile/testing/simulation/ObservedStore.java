@@ -34,7 +34,8 @@ record ObservedStore(
         BiConsumer<Digest, CustomerHeader> observer,
         Consumer<ChangeView> changeObserver,
         BooleanSupplier allowsGaps,
-        ExtraTrials trials)
+        ExtraTrials trials,
+        DamageOnRead damageOnRead)
         implements RecordStore {
     @Override
     public void apply(ChangeView change) {
@@ -190,8 +191,9 @@ record ObservedStore(
 
     @Override
     public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
-        trials.runTrials(reads);
-        return delegate.loadRecords(reads, onLoaded);
+        Runnable trial = () -> damageOnRead.runTrial(reads);
+        trials.runTrials(trial);
+        return delegate.loadRecords(trial, onLoaded);
     }
 
     @Override
@@ -211,6 +213,7 @@ record ObservedStore(
 
     @Override
     public StoredRecord getRecord(Digest digest, ByteString key) {
+        damageOnRead.checkLookup(delegate, digest, key);
         return trials.isMissing(key) ? null : delegate.getRecord(digest, key);
     }
 
@@ -225,7 +228,12 @@ record ObservedStore(
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor) {
         return trials.isMissing(fromKey)
                 ? ScannedSlice.EMPTY
-                : delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, visitor);
+                : damageOnRead.runScan(
+                        delegate,
+                        digest,
+                        visitor,
+                        checkingVisitor ->
+                                delegate.scanSlice(digest, fromKey, minVersion, maxScannedBytes, checkingVisitor));
     }
 
     @Override

@@ -52,6 +52,7 @@ final class SimulatedShard implements Network {
     final RecordStore store;
     final WriteAheadLog log;
     final ExtraTrials extraTrials = new ExtraTrials();
+    final DamageOnRead damageOnRead = new DamageOnRead();
 
     /** The ticks at which the log had capacity. */
     long writableTickCount;
@@ -109,7 +110,8 @@ final class SimulatedShard implements Network {
                 },
                 change -> monitor.observeAppliedChange(machine, change),
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction),
-                extraTrials);
+                extraTrials,
+                damageOnRead);
         DeviceChecker.checkRecoveredState(cluster, node.getDevice(), index, log, store);
         monitor.observeRestart(
                 machine,
