@@ -136,7 +136,7 @@ public final class Shard {
 
     /** Returns the request that the host should send now, or null. It calls this every {@link TimeExchange#INTERVAL_MILLIS}. */
     public @Nullable Request pollTimeRequest() {
-        return components.tickProposer.isTicking()
+        return components.hybridClock.pollExchangeNeed() || components.tickProposer.isTicking()
                 ? TimeExchange.createRequest(
                         components.hybridClock,
                         components.localShard.getJurisdiction().name())
@@ -285,6 +285,11 @@ public final class Shard {
     public long auditNextPartition() {
         components.idleDetector.auditNextPartition();
         return components.counters.getCount(Counter.WAKEUPS_MISSED);
+    }
+
+    /** Returns the number of requests that an unexpected exception has failed since the start. */
+    public long countRequestExceptions() {
+        return components.counters.getCount(Counter.REQUEST_EXCEPTIONS);
     }
 
     /** Returns whether the shard is cut off from all its peers in other regions. Any thread may call it. */

@@ -120,7 +120,7 @@ public interface RecordStore extends AutoCloseable {
 
     /**
      * Until the next call, makes {@link #readRecord} and {@link #scanPrefix} throw {@link ReadLimitException} instead of reading
-     * more than {@code byteCount} bytes of values in all. 0 means no limit.
+     * more than {@code byteCount} bytes of needed values in all. 0 means no limit.
      */
     void setReadLimit(int byteCount);
 

@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
@@ -196,7 +197,7 @@ final class RepositoryReader {
                 return ++skippedCount < MAX_SKIPPED_VERSIONS;
             }
             hasSelected = true;
-            boolean isExpired = version.getExpiresAtMillis() != 0 && version.getExpiresAtMillis() <= watermarkMillis;
+            boolean isExpired = Deadlines.isDead(version.getExpiresAtMillis(), watermarkMillis);
             if (!stamp.isBefore(start) && !Versions.isDeletion(version) && !isExpired) {
                 customer.addRecords(Versions.decodeMutation(version));
             }

@@ -2,6 +2,7 @@ package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;
@@ -33,6 +34,21 @@ public final class Timers {
         return timerKey.substring(PREFIX.size()).asReadOnlyByteBuffer().getLong();
     }
 
+    /** Returns the deadline of a user's {@code record}, or 0. */
+    public static long findDeadline(RecordView record) {
+        return record.getExpiresAtMillis() == 0 || SystemKeys.isSystemKey(record.getKey())
+                ? 0
+                : Deadlines.decodeDeadline(record.getExpiresAtMillis());
+    }
+
+    /** Returns whether {@code record} has a deadline at which the header's {@code firstDeadlineMillis} starts no deletion. */
+    public static boolean hasUntrackedDeadline(RecordView record, long firstDeadlineMillis) {
+        long deadlineMillis = findDeadline(record);
+        return deadlineMillis != 0
+                && (Deadlines.hasOverflowed(record.getExpiresAtMillis())
+                        || !Deadlines.hasPassed(firstDeadlineMillis, deadlineMillis));
+    }
+
     /** Returns the timer of a {@code record} that has a deadline. */
     public static StoredRecord createTimer(StoredRecord record) {
         long deadlineMillis = Deadlines.decodeDeadline(record.getExpiresAtMillis());
@@ -44,7 +60,11 @@ public final class Timers {
 
     /** Adds a user's {@code record} to {@code change}, with its timer if it has a deadline. */
     public static void addRecord(Change.Builder change, StoredRecord record) {
-        change.addMutations(record);
+        addTimer(change.addMutations(record), record);
+    }
+
+    /** Adds the timer of {@code record} to {@code change} if it has a deadline. */
+    public static void addTimer(Change.Builder change, StoredRecord record) {
         long deadlineMillis = Deadlines.decodeDeadline(record.getExpiresAtMillis());
         if (deadlineMillis != 0) {
             change.addMutations(createTimer(record))

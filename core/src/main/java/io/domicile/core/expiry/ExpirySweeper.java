@@ -48,6 +48,7 @@ public final class ExpirySweeper {
     private final Router router;
     private final RecordExpirer expirer;
     private final LoopScheduler.Task task;
+    private final LoopScheduler.Task repairTask;
 
     /** The earliest time that the running or last pass has seen, or that was stored since its start; or 0. The first pass finds it. */
     private long firstCleanupMillis = 1;
@@ -55,6 +56,7 @@ public final class ExpirySweeper {
     /** Null between two passes. */
     private @Nullable Digest cursor;
 
+    private @Nullable TimerRepair repair;
     private long nextPassMillis;
     private int runningCount;
 
@@ -73,6 +75,7 @@ public final class ExpirySweeper {
         this.router = router;
         expirer = new RecordExpirer(customers.getStore(), counters);
         task = scheduler.createTask(WorkClass.EXPIRY, this::runStep);
+        repairTask = scheduler.createTask(WorkClass.EXPIRY, this::runRepairStep);
         // The first pass over a large index would compete with the rest of the start.
         nextPassMillis = clock.getNowMillis() + computePauseMillis();
     }
@@ -88,6 +91,32 @@ public final class ExpirySweeper {
         if (cursor != null) {
             task.wakeTask();
         }
+        if (startNextRepair()) {
+            repairTask.wakeTask();
+        }
+    }
+
+    /** Returns whether a repair is running. */
+    private boolean startNextRepair() {
+        Digest digest = repair == null ? customers.pollTimerRepairRequest() : null;
+        if (digest != null) {
+            repair = new TimerRepair(customers, expirer, clock, digest, repairTask::wakeTask);
+        }
+        return repair != null;
+    }
+
+    /** Only the customer's leader repairs it. */
+    private boolean runRepairStep() {
+        if (repair == null) {
+            return false;
+        }
+        OwnedCustomer customer = router.tryAcquire(repair.getDigest());
+        TimerRepair.Status status = customer == null ? TimerRepair.Status.COMPLETE : repair.runStep(customer);
+        if (status == TimerRepair.Status.COMPLETE) {
+            repair = null;
+            return startNextRepair();
+        }
+        return status == TimerRepair.Status.READY;
     }
 
     private boolean runStep() {
@@ -103,6 +132,9 @@ public final class ExpirySweeper {
             if (headerCount[0]++ == STEP_HEADER_COUNT || dueDigests.size() == STEP_CUSTOMER_COUNT) {
                 cursor = digest;
                 return false;
+            }
+            if (Deadlines.decodeFirstDeadline(header.getFirstDeadlineMillis()) != header.getFirstDeadlineMillis()) {
+                customers.requestTimerRepair(digest);
             }
             long cleanupMillis = Customers.computeCleanupMillis(header);
             firstCleanupMillis = Deadlines.selectEarlier(firstCleanupMillis, cleanupMillis);
@@ -133,14 +165,18 @@ public final class ExpirySweeper {
         @Override
         protected void tryReads(RecordStore store) {
             long wallMillis = medianClock.getWallMillis();
-            if (Deadlines.hasPassed(customers.getHeader(digest).getFirstDeadlineMillis(), wallMillis)) {
+            if (Deadlines.hasPassed(
+                    Deadlines.decodeFirstDeadline(customers.getHeader(digest).getFirstDeadlineMillis()), wallMillis)) {
                 expirer.tryReads(digest, afterKey, wallMillis);
             }
         }
 
         @Override
         protected boolean execute(OwnedCustomer customer) {
-            if (!RecordExpirer.acceptsChange(customer) || !customer.admitsContents() || health.isBacklogged()) {
+            if (customer.isLockedForWrites()) {
+                // It runs after the release and before the next prepare, so a series of transactions cannot starve it.
+                return false;
+            } else if (!RecordExpirer.acceptsChange(customer) || !customer.admitsContents() || health.isBacklogged()) {
                 return finishTask();
             } else if (customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals()) {
                 return false;

@@ -23,6 +23,7 @@ import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordExpirer {
     /** One step looks each record up. */
     public static final int MAX_BATCH_SIZE = 64;
+
+    /** A lookup of a large record reads its whole block, so a step ends after this size of such blocks. */
+    private static final long MAX_BATCH_BYTES = 4 << 20;
 
     /** The timers of pending writes are not in the store, so the customer is visited again after this time. */
     private static final long PENDING_TIMER_DELAY_MILLIS = 1_000;
@@ -63,17 +67,21 @@ public final class RecordExpirer {
         Change.Builder change = customer.createChange();
         recordKeys.forEach(key -> addDeletion(customer, key, change));
         if (change.getMutationsCount() > 0) {
-            proposeChange(customer, change);
+            proposeChange(customer, change, Completion.IGNORE);
         }
     }
 
     /** Returns false if the {@code header} proves that no timer is due at {@code wallMillis}. */
     public static boolean mayHaveDueTimer(HeaderView header, long wallMillis) {
-        return Deadlines.hasPassed(header.getFirstDeadlineMillis(), wallMillis + PENDING_TIMER_DELAY_MILLIS);
+        return Deadlines.hasPassed(
+                Deadlines.decodeFirstDeadline(header.getFirstDeadlineMillis()),
+                wallMillis + PENDING_TIMER_DELAY_MILLIS);
     }
 
+    /** Returns false only if a complete scan has found no due timer. A scan that deletion markers interrupt gets further next time. */
     public boolean hasDueTimer(Digest digest, long wallMillis) {
-        return !scanTimers(digest, ByteString.EMPTY, wallMillis).keys().isEmpty();
+        DueTimers timers = scanTimers(digest, ByteString.EMPTY, wallMillis);
+        return !timers.keys().isEmpty() || !timers.isComplete();
     }
 
     static boolean acceptsChange(OwnedCustomer customer) {
@@ -96,15 +104,14 @@ public final class RecordExpirer {
     @Nullable
     ByteString deleteNextBatch(OwnedCustomer customer, ByteString afterKey) {
         long wallMillis = customer.getMedianClock().getWallMillis();
-        DueTimers timers = scanTimers(customer.getDigest(), afterKey, wallMillis);
         Change.Builder change = customer.createChange();
-        for (ByteString timerKey : timers.keys()) {
+        DueTimers timers = visitDueTimers(customer.getDigest(), afterKey, wallMillis, timerKey -> {
             ByteString recordKey = timerKey.substring(Timers.RECORD_KEY_OFFSET);
             if (customer.getLatestRecord(timerKey) != null
                     && addDeletion(customer, recordKey, change) != Timers.decodeDeadline(timerKey)) {
                 change.addMutations(createDeletion(timerKey, change));
             }
-        }
+        });
         long previousMillis = change.getHeader().getFirstDeadlineMillis();
         // A write between two batches can add a timer before afterKey.
         if (timers.isComplete() && afterKey.isEmpty() && Deadlines.hasPassed(previousMillis, wallMillis)) {
@@ -113,7 +120,7 @@ public final class RecordExpirer {
                     .setFirstDeadlineMillis(Deadlines.selectEarlier(timers.nextDeadlineMillis(), pendingMillis));
         }
         if (change.getMutationsCount() > 0 || change.getHeader().getFirstDeadlineMillis() != previousMillis) {
-            proposeChange(customer, change);
+            proposeChange(customer, change, Completion.IGNORE);
         }
         return timers.isComplete()
                 ? null
@@ -123,10 +130,29 @@ public final class RecordExpirer {
     /** Makes the reads of {@link #deleteNextBatch} as a trial. */
     void tryReads(Digest digest, ByteString afterKey, long wallMillis) {
         RecordView record = new RecordView().setNeedsValue(false);
-        for (ByteString timerKey : scanTimers(digest, afterKey, wallMillis).keys()) {
-            store.readRecord(
-                    digest.high(), digest.low(), Slice.copyOf(timerKey.substring(Timers.RECORD_KEY_OFFSET)), record);
+        visitDueTimers(
+                digest,
+                afterKey,
+                wallMillis,
+                timerKey -> store.readRecord(
+                        digest.high(),
+                        digest.low(),
+                        Slice.copyOf(timerKey.substring(Timers.RECORD_KEY_OFFSET)),
+                        record));
+    }
+
+    /** Passes the timers of one batch to {@code visitor}, which may read the store, and returns them. */
+    private DueTimers visitDueTimers(
+            Digest digest, ByteString afterKey, long wallMillis, Consumer<ByteString> visitor) {
+        DueTimers timers = scanTimers(digest, afterKey, wallMillis);
+        long endByteCount = store.getLargeBlockByteCount() + MAX_BATCH_BYTES;
+        for (int index = 0; index < timers.keys().size(); index++) {
+            if (store.getLargeBlockByteCount() >= endByteCount) {
+                return new DueTimers(timers.keys().subList(0, index), 0, false);
+            }
+            visitor.accept(timers.keys().get(index));
         }
+        return timers;
     }
 
     private DueTimers scanTimers(Digest digest, ByteString afterKey, long wallMillis) {
@@ -145,7 +171,7 @@ public final class RecordExpirer {
     }
 
     /** Deletes the record of {@code key} and its timer if its deadline has passed, and returns that deadline or 0. */
-    private long addDeletion(OwnedCustomer customer, ByteString key, Change.Builder change) {
+    long addDeletion(OwnedCustomer customer, ByteString key, Change.Builder change) {
         RecordView record = new RecordView().setNeedsValue(false);
         long deadlineMillis = customer.readLatestRecord(Slice.copyOf(key), record)
                 ? Deadlines.decodeDeadline(record.getExpiresAtMillis())
@@ -160,17 +186,17 @@ public final class RecordExpirer {
         return deadlineMillis;
     }
 
-    private static StoredRecord.Builder createDeletion(ByteString key, Change.Builder change) {
+    static StoredRecord.Builder createDeletion(ByteString key, Change.Builder change) {
         return StoredRecord.newBuilder()
                 .setKey(key)
                 .setDeleted(true)
                 .setVersion(change.getHeader().getVersion() + 1);
     }
 
-    private static void proposeChange(OwnedCustomer customer, Change.Builder change) {
+    static void proposeChange(OwnedCustomer customer, Change.Builder change, Completion completion) {
         if (change.getMutationsList().stream().anyMatch(mutation -> !SystemKeys.isSystemKey(mutation.getKey()))) {
             change.getHeaderBuilder().setVersion(change.getHeader().getVersion() + 1);
         }
-        customer.propose(change, Completion.IGNORE);
+        customer.propose(change, completion);
     }
 }

@@ -9,7 +9,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.stream.Batches;
 import io.domicile.core.stream.StreamSender;
-import io.domicile.protocol.Limits;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -151,7 +151,7 @@ final class ChunkStager {
                 .setVersion(finalState.getVersion())
                 .setCommitTime(Math.max(change.getHeader().getCommitTime(), finalState.getCommitTime() + 1))
                 .setWatermarkMillis(Math.max(stagedWatermarkMillis, finalState.getWatermarkMillis()))
-                .setFirstDeadlineMillis(Math.clamp(finalState.getFirstDeadlineMillis(), 0, Limits.MAX_DEADLINE_MILLIS))
+                .setFirstDeadlineMillis(Deadlines.decodeFirstDeadline(finalState.getFirstDeadlineMillis()))
                 .setRequestOffsetMillis(finalState.getRequestOffsetMillis())
                 .setLatestRequestMillis(chunk.hasFinalState() ? finalState.getLatestRequestMillis() : chunkCount);
         Placement placement = customer.getPlacement();

@@ -406,6 +406,10 @@ public final class MoveDriver {
         if (progress.transfer != null && !progress.transfer.isFor(Moves.findUndecided(customer.getPlacement()))) {
             closeTransfer(progress);
         }
+        if (progress.purge != null && !progress.purge.isFor(Moves.findUndecided(customer.getPlacement()))) {
+            // It holds the key of a record.
+            progress.purge = null;
+        }
         long delayMillis = Settlement.MAX_HOLDER_POLL_MILLIS;
         for (Move move : customer.getPlacement().getMovesList()) {
             if (Moves.isUndecided(move) && move.getPurge()) {
@@ -435,11 +439,16 @@ public final class MoveDriver {
     }
 
     private long advancePurge(OwnedCustomer customer, Progress progress, Move purge) {
-        if (progress.purge == null || progress.purge.getAttempt() != purge.getAttempt()) {
+        if (progress.purge == null) {
             progress.purge = new PurgeCommitter(
-                    customers.getStore(), clock, counters, purge.getAttempt(), progress.task::wakeTask);
+                    customers, clock, counters, customer.getDigest(), purge.getAttempt(), progress.task::wakeTask);
         }
-        return progress.purge.tryCommit(customer, purge) ? PROPOSED : POLL_MILLIS;
+        return switch (progress.purge.repairTimers(customer)) {
+            case READY -> 0;
+            case WAITING -> POLL_MILLIS;
+            case PROPOSED -> PROPOSED;
+            case COMPLETE -> progress.purge.tryCommit(customer, purge) ? PROPOSED : POLL_MILLIS;
+        };
     }
 
     private long advanceTransfer(OwnedCustomer customer, Progress progress, Move move) {

@@ -2,6 +2,7 @@ package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.expiry.RecordExpirer;
+import io.domicile.core.expiry.TimerRepair;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
@@ -11,7 +12,9 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Move;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the commit of one purge, once no value that the purge must erase would be copied as a live one. */
 final class PurgeCommitter {
@@ -20,23 +23,31 @@ final class PurgeCommitter {
     private final Counters counters;
     private final Runnable onLoaded;
     private final RecordExpirer expirer;
+    private final TimerRepair timerRepair;
     private final RecordLoad recordLoad = new RecordLoad();
     private final int attempt;
     /** On the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
     private final long startMillis;
 
-    PurgeCommitter(RecordStore store, LocalClock clock, Counters counters, int attempt, Runnable onLoaded) {
-        this.store = store;
+    PurgeCommitter(
+            Customers customers, LocalClock clock, Counters counters, Digest digest, int attempt, Runnable onLoaded) {
+        store = customers.getStore();
         this.clock = clock;
         this.counters = counters;
         this.attempt = attempt;
         this.onLoaded = onLoaded;
         expirer = new RecordExpirer(store, counters);
+        timerRepair = new TimerRepair(customers, expirer, clock, digest, onLoaded);
         startMillis = clock.getRecentMillis();
     }
 
-    int getAttempt() {
-        return attempt;
+    boolean isFor(@Nullable Move move) {
+        return move != null && move.getAttempt() == attempt;
+    }
+
+    /** Precedes {@link #tryCommit} until it is complete, since that finds expired records by their timers. */
+    TimerRepair.Status repairTimers(OwnedCustomer customer) {
+        return timerRepair.runStep(customer);
     }
 
     /** Returns whether it has proposed the commit. An intent can hold values that it has read, so the commit waits for it. */
@@ -57,7 +68,11 @@ final class PurgeCommitter {
             return false;
         }
         Digest digest = customer.getDigest();
-        return !recordLoad.isReady(store, clock, () -> expirer.hasDueTimer(digest, startWallMillis), onLoaded)
-                || expirer.hasDueTimer(digest, startWallMillis);
+        try {
+            return !recordLoad.isReady(store, clock, () -> expirer.hasDueTimer(digest, startWallMillis), onLoaded)
+                    || expirer.hasDueTimer(digest, startWallMillis);
+        } catch (DamagedCustomerException _) {
+            return true;
+        }
     }
 }

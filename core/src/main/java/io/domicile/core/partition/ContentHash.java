@@ -1,6 +1,7 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -70,13 +71,18 @@ public final class ContentHash implements ChangeObserver {
     /** Scans the records up to the one that reaches {@code maxBytes}, and returns their size. */
     public long scanSlice(long maxBytes) {
         try {
+            CustomerHeader header = customers.getHeader(digest);
             ScannedSlice slice = customers.getStore().scanSlice(digest, nextKey, 0, maxBytes, record -> {
+                // The scrubber is the only reader of all records.
+                if (Timers.hasUntrackedDeadline(record, header.getFirstDeadlineMillis())) {
+                    customers.requestTimerRepair(digest);
+                }
                 sum += hashRecord(record.toMessage());
                 return true;
             });
             scanned = slice.nextKey() == null;
             nextKey = Objects.requireNonNullElse(slice.nextKey(), ByteString.EMPTY);
-            recordValue(customers.getHeader(digest));
+            recordValue(header);
             return slice.scannedBytes();
         } catch (DamagedCustomerException _) {
             close();

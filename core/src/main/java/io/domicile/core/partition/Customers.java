@@ -20,9 +20,11 @@ import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -40,6 +42,8 @@ public final class Customers {
     private static final long MAX_RETAINED_BYTES = 16 << 20;
 
     private static final long JOURNAL_CLEANUP_DELAY_MILLIS = 1_000;
+
+    private static final int MAX_TIMER_REPAIR_REQUESTS = 4_096;
 
     private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
@@ -63,6 +67,7 @@ public final class Customers {
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
     private final Map<Digest, RecordRewrite> rewrites = new HashMap<>();
+    private final SequencedSet<Digest> timerRepairRequests = new LinkedHashSet<>();
     private final HeaderView storedHeader = new HeaderView();
     private long retainedBytes;
     private boolean hasNewRepair;
@@ -234,6 +239,17 @@ public final class Customers {
         return result;
     }
 
+    /** Notes that the customer's header does not cover all deadlines of its records. The next scrub repeats a dropped request. */
+    public void requestTimerRepair(Digest digest) {
+        if (timerRepairRequests.size() < MAX_TIMER_REPAIR_REQUESTS) {
+            timerRepairRequests.add(digest);
+        }
+    }
+
+    public @Nullable Digest pollTimerRepairRequest() {
+        return timerRepairRequests.isEmpty() ? null : timerRepairRequests.removeFirst();
+    }
+
     /** Returns the wall time at which a record or the journal of an idle customer expires, or 0. */
     public static long computeCleanupMillis(HeaderView header) {
         long journalMillis = 0;
@@ -245,7 +261,7 @@ public final class Customers {
                     + remainingMillis / 8
                     + JOURNAL_CLEANUP_DELAY_MILLIS;
         }
-        return Deadlines.selectEarlier(header.getFirstDeadlineMillis(), journalMillis);
+        return Deadlines.selectEarlier(Deadlines.decodeFirstDeadline(header.getFirstDeadlineMillis()), journalMillis);
     }
 
     /** Without a {@code base}, the export reads every record. */

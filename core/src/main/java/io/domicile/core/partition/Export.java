@@ -2,6 +2,9 @@ package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.Timers;
+import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -10,6 +13,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -43,6 +47,7 @@ public final class Export implements ChangeObserver {
     private long memoryBytes;
     private boolean omitsSystemKeys;
     private boolean omitsJournal;
+    private long expiryCutoffMillis;
 
     /** The position of the scan, or null after its end. */
     private @Nullable ByteString nextKey = ByteString.EMPTY;
@@ -68,6 +73,11 @@ public final class Export implements ChangeObserver {
     public Export omitJournal() {
         omitsJournal = true;
         return this;
+    }
+
+    /** Makes the scan throw {@link ExpiredRecordException} at a deadline up to {@code cutoffMillis}, which may have no timer. */
+    public void setExpiryCutoffMillis(long cutoffMillis) {
+        expiryCutoffMillis = cutoffMillis;
     }
 
     /** Returns the approximate heap size of the changed keys. */
@@ -125,6 +135,9 @@ public final class Export implements ChangeObserver {
             nextKey = scanSlice(nextKey, maxBytes, record -> {
                 boolean isOmitted = omitsJournal && SystemKeys.findJournalTime(record.getKey()) != 0;
                 if (!isOmitted && !isExpired(record) && !hasChanged(record)) {
+                    if (Deadlines.hasPassed(Timers.findDeadline(record), expiryCutoffMillis)) {
+                        throw new ExpiredRecordException(List.of(record.getKey().toByteString()));
+                    }
                     record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
                 }
                 return target.getLength() < endOffset;
@@ -195,7 +208,7 @@ public final class Export implements ChangeObserver {
     }
 
     private boolean isExpired(RecordView record) {
-        return record.getExpiresAtMillis() != 0 && record.getExpiresAtMillis() <= header.getWatermarkMillis();
+        return Deadlines.isDead(record.getExpiresAtMillis(), header.getWatermarkMillis());
     }
 
     private StoredRecord readChangedRecord() {

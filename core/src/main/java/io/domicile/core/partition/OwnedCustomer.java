@@ -7,6 +7,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.MedianClock;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
@@ -48,6 +49,7 @@ public final class OwnedCustomer implements ExpiryContext {
 
     private boolean wasLastReadPending;
     private boolean needsNextStep;
+    private boolean hasEffect;
 
     /** A heartbeat round or a write that started after the task's arrival has confirmed the leader. */
     private boolean hasQuorum;
@@ -68,6 +70,7 @@ public final class OwnedCustomer implements ExpiryContext {
         group = partition.getGroup(header.getPlacement().getHome());
         appliedHeader = null;
         recordsLost = false;
+        hasEffect = false;
         hasNextHeader = false;
         hasNoProposal = false;
     }
@@ -207,6 +210,7 @@ public final class OwnedCustomer implements ExpiryContext {
             nextHeader
                     .setPlacement(null)
                     .setJournalExpiryMillis(0)
+                    .setFirstDeadlineMillis(Deadlines.decodeFirstDeadline(nextHeader.getFirstDeadlineMillis()))
                     .setVersion(computeBaseVersion(nextHeader.getVersion()))
                     .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
                     .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
@@ -304,7 +308,8 @@ public final class OwnedCustomer implements ExpiryContext {
         }
         return !target.isDeleted()
                 && (target.getExpiresAtMillis() == 0
-                        || target.getExpiresAtMillis() > getNextHeader().getWatermarkMillis());
+                        || !Deadlines.isDead(
+                                target.getExpiresAtMillis(), getNextHeader().getWatermarkMillis()));
     }
 
     /** Returns whether the last {@link #readLatestRecord} found its record in a proposal, not in applied state. */
@@ -336,8 +341,14 @@ public final class OwnedCustomer implements ExpiryContext {
         return getProposals().getSize();
     }
 
+    /** Returns whether this execution has begun to propose a change, or has registered a completion. */
+    public boolean hasEffect() {
+        return hasEffect;
+    }
+
     /** Completes once the state that {@link #getLatestRecord} showed is committed. */
     public void awaitPending(Completion completion) {
+        hasEffect = true;
         Proposals.Proposal pending = findLastProposal();
         if (pending == null) {
             completion.complete(true);
@@ -378,9 +389,11 @@ public final class OwnedCustomer implements ExpiryContext {
             throw new IllegalStateException("a new generation needs clear, and clear needs a placement");
         }
         if (!ChangeSizes.isStorable(change)) {
-            throw new IllegalStateException(
+            entry.clear();
+            throw new IllegalArgumentException(
                     "the store cannot hold a change of " + encodedChange.getLength() + " bytes");
         }
+        hasEffect = true;
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
         hasNoProposal = false;

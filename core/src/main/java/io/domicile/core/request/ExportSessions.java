@@ -76,9 +76,10 @@ public final class ExportSessions {
     /** Writes the page that follows the request's cursor as a field of a {@link Response}. */
     void writePage(OwnedCustomer customer, RequestView request, ProtoWriter response) {
         ExportCursor cursor = request.getScan().parseExportCursor();
-        if (!cursor.hasBase()
-                && Deadlines.hasPassed(
-                        customer.getHeader().getFirstDeadlineMillis(), customer.getExpiryCutoffMillis())) {
+        long cutoffMillis = customer.getExpiryCutoffMillis();
+        // Any page can be the last, whose version is that of the export.
+        if (Deadlines.hasPassed(
+                Deadlines.decodeFirstDeadline(customer.getHeader().getFirstDeadlineMillis()), cutoffMillis)) {
             throw new ExpiredRecordException(List.of());
         }
         int resultOffset = response.beginPaddedMessage(Response.SCAN_FIELD_NUMBER);
@@ -93,6 +94,7 @@ public final class ExportSessions {
                     ExportPage.RESTARTED_FIELD_NUMBER,
                     cursor.hasBase() && !session.export().hasBase());
         }
+        session.export().setExpiryCutoffMillis(cutoffMillis);
         writeMutations(session.export(), response);
         response.writeVarint(
                 ExportPage.VERSION_FIELD_NUMBER, customer.getHeader().getVersion());

@@ -90,6 +90,7 @@ public final class RequestHandler {
     private final FeedService feed;
     private final ShardCommands operatorCommands;
     private final ResponseWriter responses;
+    private final RequestExceptions exceptions;
     private final Slice[] jurisdictionNames;
     private final RequestView queuedRequest = new RequestView();
     private final HeaderView probedHeader = new HeaderView();
@@ -126,6 +127,7 @@ public final class RequestHandler {
         this.relay = relay;
         this.hotCustomers = hotCustomers;
         this.responses = responses;
+        exceptions = new RequestExceptions(localShard, counters, responses);
         jurisdictionNames = localShard.getTopology().jurisdictions().stream()
                 .map(jurisdiction -> Slice.copyOf(ByteString.copyFromUtf8(jurisdiction.name())))
                 .toArray(Slice[]::new);
@@ -361,7 +363,11 @@ public final class RequestHandler {
 
         @Override
         protected void tryReads(RecordStore store) {
-            executor.tryReads(request);
+            try {
+                executor.tryReads(request);
+            } catch (RuntimeException e) {
+                exceptions.containException(e);
+            }
         }
 
         @Override
@@ -382,7 +388,7 @@ public final class RequestHandler {
             if (!role.hasPermission(Permission.REHOME)) {
                 request.keepHome();
             }
-            boolean isDone = executor.execute(customer, request, responder);
+            boolean isDone = executeRequest(customer);
             long byteCount =
                     Math.max(responses.getSentByteCount() - sentByteCount, executor.getReadByteCount() - readByteCount);
             byteCount = Math.max(byteCount, executor.getLargeBlockByteCount() - blockByteCount);
@@ -393,6 +399,27 @@ public final class RequestHandler {
                 workBytes += byteCount;
             }
             return isDone;
+        }
+
+        private boolean executeRequest(OwnedCustomer customer) {
+            long sentByteCount = responses.getSentByteCount();
+            try {
+                // The client of a node passes on only the times that shards have sent it.
+                Response.Builder refusal = role == Role.NODE ? null : ClientTimes.checkTime(customer, request);
+                if (refusal == null) {
+                    return executor.execute(customer, request, responder);
+                }
+                counters.count(Counter.CLIENT_TIMES_REFUSED);
+                sendResponse(refusal);
+            } catch (RuntimeException e) {
+                if (customer.hasEffect() || responses.getSentByteCount() != sentByteCount) {
+                    throw e;
+                }
+                exceptions.containException(e);
+                sendResponse(Failures.createUnavailable(
+                        "the request failed with " + e.getClass().getName() + "; see the log of shard " + localShard));
+            }
+            return true;
         }
 
         @Override

@@ -17,6 +17,9 @@ public enum Counter {
     HOT_CUSTOMER_REQUESTS_QUEUED,
     HOT_CUSTOMER_REQUESTS_SHED,
     READ_LIMITS_EXCEEDED,
+    /** Unexpected exceptions that have failed only their request. Each is a bug. */
+    REQUEST_EXCEPTIONS,
+    CLIENT_TIMES_REFUSED,
     REQUESTS_RELAYED,
     REDIRECTS,
     RESIDENCE_FILTERS_SENT,

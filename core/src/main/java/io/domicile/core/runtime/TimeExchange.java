@@ -8,7 +8,8 @@ import io.domicile.protocol.wire.SharedTime;
 /**
  * Spreads the highest hybrid time of a jurisdiction to the shards whose feed is read. A cut has the lowest time of all partitions, so
  * it would otherwise lack the changes of a partition whose clocks are ahead. Partitions can have no node in common, so each shard
- * exchanges its time with the leader of the catalog, through its node's client. Nothing is logged, and only the delay of cuts depends on it.
+ * exchanges its time with the leader of the catalog, through its node's client. So does a shard that is ahead of the clocks, or has
+ * refused a client's time: see {@link HybridClock#tryAcceptTime}. Nothing is logged, and only progress depends on it.
  */
 public final class TimeExchange {
     public static final long INTERVAL_MILLIS = 500;
@@ -30,6 +31,6 @@ public final class TimeExchange {
     }
 
     public static void adoptTime(HybridClock clock, SharedTime shared) {
-        clock.observeTime(Math.min(shared.getTime(), HybridClock.MAX_ADOPTED_TIME));
+        clock.observeSharedTime(Math.min(shared.getTime(), HybridClock.MAX_ADOPTED_TIME));
     }
 }

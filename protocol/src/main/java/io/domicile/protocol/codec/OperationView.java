@@ -19,7 +19,7 @@ public final class OperationView {
     private long amount;
     private boolean hasMin;
     private long min;
-    private int ttlSeconds;
+    private long ttlSeconds;
     private long deadlineMillis;
 
     public OperationType getType() {
@@ -63,7 +63,7 @@ public final class OperationView {
         return min;
     }
 
-    public int getTtlSeconds() {
+    public long getTtlSeconds() {
         return ttlSeconds;
     }
 
@@ -138,7 +138,8 @@ public final class OperationView {
                     hasMin = true;
                     min = reader.readSint64();
                 }
-                case (Operation.TTL_SECONDS_FIELD_NUMBER << 3) | VARINT -> ttlSeconds = (int) reader.readVarint();
+                case (Operation.TTL_SECONDS_FIELD_NUMBER << 3) | VARINT ->
+                    ttlSeconds = Integer.toUnsignedLong((int) reader.readVarint());
                 case (Operation.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 default -> reader.skipField(tag);
             }

@@ -139,10 +139,7 @@ public final class RequestValidator {
                     operation.getIfAbsent());
             failure = failure != null ? failure : validateKey("record key", key);
             if (failure == null && (operation.getTtlSeconds() | operation.getDeadlineMillis()) != 0) {
-                failure = validateExpiry(
-                        operation.getType(),
-                        Integer.toUnsignedLong(operation.getTtlSeconds()),
-                        operation.getDeadlineMillis());
+                failure = validateExpiry(operation.getType(), operation.getTtlSeconds(), operation.getDeadlineMillis());
             }
             if (failure != null) {
                 return addOperationIndex(failure, index);

@@ -13,6 +13,7 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.util.FileSize;
+import io.domicile.core.runtime.StackTraces;
 import io.domicile.server.warmup.WarmUp;
 import io.domicile.server.warmup.WarmUpThread;
 import java.io.IOException;
@@ -28,7 +29,6 @@ public final class Logging {
     private static final long MAX_FILE_BYTES = 64 << 20;
     private static final int ROTATED_FILE_COUNT = 4;
     private static final int QUEUE_CAPACITY = 8192;
-    private static final int MAX_CAUSE_DEPTH = 8;
 
     private Logging() {}
 
@@ -77,36 +77,9 @@ public final class Logging {
         getContext().stop();
     }
 
-    /**
-     * Returns the stack traces of {@code error} and its causes. A message is included only if Domicile or an I/O call
-     * wrote it, since other libraries quote their input.
-     */
+    /** See {@link StackTraces#describeWithoutContents}. */
     public static String describeWithoutContents(Throwable error) {
-        StringBuilder text = new StringBuilder();
-        Throwable cause = error;
-        for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
-            text.append(depth == 0 ? "" : "\nCaused by: ")
-                    .append(cause.getClass().getName());
-            if (hasContentFreeMessage(cause)) {
-                text.append(": ").append(cause.getMessage());
-            }
-            for (StackTraceElement frame : cause.getStackTrace()) {
-                text.append("\n\tat ").append(frame);
-            }
-            cause = cause.getCause();
-        }
-        return text.toString();
-    }
-
-    private static boolean hasContentFreeMessage(Throwable error) {
-        Throwable cause = error.getCause();
-        if (error.getMessage() == null || (cause != null && cause.toString().equals(error.getMessage()))) {
-            return false;
-        }
-        StackTraceElement[] frames = error.getStackTrace();
-        return error instanceof VirtualMachineError
-                || (error instanceof IOException && error.getClass().getName().startsWith("java."))
-                || (frames.length > 0 && frames[0].getClassName().startsWith("io.domicile."));
+        return StackTraces.describeWithoutContents(error);
     }
 
     private static LoggerContext getContext() {

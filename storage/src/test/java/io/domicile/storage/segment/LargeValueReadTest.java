@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
@@ -18,6 +19,8 @@ import io.domicile.storage.RecordStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request pays only for the large values that it needs. */
 class LargeValueReadTest {
@@ -59,11 +62,32 @@ class LargeValueReadTest {
         assertThat(store.readRecord(DIGEST.high(), DIGEST.low(), key, view.setNeedsValue(false)))
                 .isTrue();
         assertThat(view.getVersion()).isEqualTo(7);
+        assertThat(store.getLargeBlockByteCount()).isZero();
 
         store.setReadLimit(0);
         assertThat(store.readRecord(DIGEST.high(), DIGEST.low(), key, view.setNeedsValue(true)))
                 .isTrue();
         assertThat(view.getValue().getLength()).isEqualTo(2 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20 << 10, 300 << 10, 2 << 20})
+    void readsTheDeadlineOfARecordWithoutChargingItsValue(int valueBytes) {
+        long expiresAtMillis = Deadlines.encodeDeadline(1_800_000_000_000L);
+        StoredRecord record = createRecord("a", "v".repeat(valueBytes)).toBuilder()
+                .setVersion(7)
+                .setExpiresAtMillis(expiresAtMillis)
+                .build();
+        store.apply(DIGEST, createHeader(1, 0), false, List.of(record));
+        simulation.awaitCallback(store::checkpoint);
+        RecordView view = new RecordView().setNeedsValue(false);
+
+        store.setReadLimit(1);
+        assertThat(store.readRecord(DIGEST.high(), DIGEST.low(), Slice.copyOf(record.getKey()), view))
+                .isTrue();
+
+        assertThat(view.getVersion()).isEqualTo(7);
+        assertThat(view.getExpiresAtMillis()).isEqualTo(expiresAtMillis);
     }
 
     private int countRecordsWithLimit(String prefix) {

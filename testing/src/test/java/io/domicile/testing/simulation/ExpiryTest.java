@@ -112,18 +112,7 @@ class ExpiryTest {
     @Test
     void deletesManyRecordsWithOneDeadlineWithoutARequest() {
         runWithFeed(900, (script, consumer) -> {
-            long deadlineMillis = script.getNode(EU, 0).machine.clock.getUnsteppedWallMillis() + 5_000;
-            for (int batch = 0; batch < 40; batch++) {
-                Request.Builder request = script.customer.createRequest();
-                for (int index = 0; index < Limits.MAX_OPERATIONS; index++) {
-                    request.getTransactionBuilder()
-                            .addOperations(script.createOperation(OperationType.OPERATION_TYPE_PUT, batch + "/" + index)
-                                    .setDeadlineMillis(deadlineMillis));
-                }
-                assertThat(script.await(script.startUnrecordedCall(request.build()))
-                                .hasTransaction())
-                        .isTrue();
-            }
+            ExpirySteps.putRecords(script, 40, "", ExpirySteps.getWallMillis(script) + 5_000);
 
             script.runForMillis(7_000);
 

@@ -127,21 +127,23 @@ final class FaultScript {
 
     /** Like {@link #runWithNeighbors}, but {@link #customer} does not exist yet. */
     static void runWithOnlyNeighbors(int neighborCount, ShardSettings settings, Consumer<FaultScript> steps) {
-        runScript(
-                new FaultScript(
-                        ScaleSimulation.createTopology(1, PARTITION_COUNT), settings, List.of(EU), neighborCount),
-                script -> {
-                    script.waitUntilSettled();
-                    for (Customer each : script.neighbors) {
-                        Request.Builder creation = each.createRequest()
-                                .setCreateCustomer(CreateCustomer.newBuilder().setCustomerId(each.id()));
-                        assertThat(script.await(script.startUnrecordedCall(creation.build()))
-                                        .hasPlacement())
-                                .isTrue();
-                    }
+        runWithOnlyNeighbors(ScaleSimulation.createTopology(1, PARTITION_COUNT), neighborCount, settings, steps);
+    }
 
-                    steps.accept(script);
-                });
+    static void runWithOnlyNeighbors(
+            Topology topology, int neighborCount, ShardSettings settings, Consumer<FaultScript> steps) {
+        runScript(new FaultScript(topology, settings, List.of(EU), neighborCount), script -> {
+            script.waitUntilSettled();
+            for (Customer each : script.neighbors) {
+                Request.Builder creation = each.createRequest()
+                        .setCreateCustomer(CreateCustomer.newBuilder().setCustomerId(each.id()));
+                assertThat(script.await(script.startUnrecordedCall(creation.build()))
+                                .hasPlacement())
+                        .isTrue();
+            }
+
+            steps.accept(script);
+        });
     }
 
     private static void runScript(FaultScript script, Consumer<FaultScript> steps) {

@@ -208,8 +208,8 @@ enum PlantedBug {
             Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
             "core.partition.Export",
-            "record.getExpiresAtMillis() <= header.getWatermarkMillis()",
-            "(header.hasUnfinishedMoves() || record.getExpiresAtMillis() <= header.getWatermarkMillis())",
+            "header.getWatermarkMillis()",
+            "header.hasUnfinishedMoves() ? Long.MAX_VALUE : header.getWatermarkMillis()",
             Invariant.HISTORY),
     DELTA_WITHOUT_DELETIONS(
             "storage.segment.read.RangeScanner",

@@ -334,7 +334,7 @@ class PurgeAndHoldTest {
                 .build();
     }
 
-    private static int startPurge(FaultScript script) {
+    static int startPurge(FaultScript script) {
         return MoveId.parse(script.call(EU, createPurge(script, EU)).getMove().getMoveId())
                 .attempt();
     }
@@ -345,7 +345,7 @@ class PurgeAndHoldTest {
                 .build();
     }
 
-    private static boolean isStored(FaultScript script, String text) {
+    static boolean isStored(FaultScript script, String text) {
         return script.cluster.nodes.stream()
                 .anyMatch(node -> node.getDevice().disk.containsBytes(text.getBytes(StandardCharsets.UTF_8)));
     }

@@ -374,6 +374,10 @@ final class SimulatedShard implements Network {
                 shard.auditNextPartition() == 0,
                 Invariant.WAKE_UP,
                 () -> machine + " has left a partition suspended that had work");
+        require(
+                shard.countRequestExceptions() == 0,
+                Invariant.PROTOCOL,
+                () -> machine + " has failed a request with an unexpected exception; the trace has its log line");
     }
 
     private void requestFlush() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Operation;
@@ -56,7 +57,11 @@ final class TransferScript {
     }
 
     static void runWithoutPayee(ShardSettings settings, Consumer<TransferScript> steps) {
-        FaultScript.runWithOnlyNeighbors(2, settings, script -> {
+        runWithoutPayee(ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), settings, steps);
+    }
+
+    static void runWithoutPayee(Topology topology, ShardSettings settings, Consumer<TransferScript> steps) {
+        FaultScript.runWithOnlyNeighbors(topology, 2, settings, script -> {
             script.neighbors.forEach(neighbor -> script.recorder.recordAssumedCall(
                     neighbor,
                     Request.newBuilder().setCreateCustomer(CreateCustomer.getDefaultInstance()),

@@ -2,6 +2,7 @@ package io.domicile.storage.segment.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
@@ -96,6 +97,24 @@ public final class EncodedRecord {
         byte[] deletion = Arrays.copyOfRange(bytes, offset, getKeyEnd() + Long.BYTES);
         deletion[FLAGS_OFFSET] = DELETED;
         return new EncodedRecord(deletion, 0, deletion.length);
+    }
+
+    /** Returns this record, which is not a deletion, with an empty value. */
+    public EncodedRecord copyWithoutValue() {
+        byte[] copy = Arrays.copyOfRange(bytes, offset, getKeyEnd() + (isExpiring() ? 2 : 1) * Long.BYTES);
+        return new EncodedRecord(copy, 0, copy.length);
+    }
+
+    /**
+     * Returns whether {@code unverified} is this result of {@link #encodeVersion}, followed by 8 bytes that are no deadline. The
+     * second test keeps a damaged flag from hiding one.
+     */
+    public boolean isPrefixWithoutExpiry(Slice unverified) {
+        int valueOffset = unverified.getOffset() + lengthBytes;
+        long deadlineMillis = Deadlines.decodeDeadline(Bytes.getLong(unverified.getArray(), valueOffset));
+        return Arrays.equals(
+                        bytes, offset, offset + lengthBytes, unverified.getArray(), unverified.getOffset(), valueOffset)
+                && (deadlineMillis <= 0 || deadlineMillis > Limits.MAX_DEADLINE_MILLIS);
     }
 
     /** Returns a deletion without a version, which stands for a record whose value is not loaded. */

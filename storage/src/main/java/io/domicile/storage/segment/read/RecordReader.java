@@ -113,7 +113,7 @@ public final class RecordReader implements AutoCloseable {
 
     public boolean readRecord(long digestHigh, long digestLow, Slice key, RecordView target) {
         boolean isFound = findRecord(digestHigh, digestLow, key, target);
-        if (hasReadLimit && isFound) {
+        if (hasReadLimit && isFound && target.needsValue()) {
             chargeRecord(target);
         }
         return isFound;

@@ -82,7 +82,7 @@ public final class ExtentReader {
         return findRecord(extents, fromIndex, toIndex, key, /* needsValue= */ true);
     }
 
-    /** Unless it {@code needsValue}, a record that has its own extent gets an empty value, and its block is not read. */
+    /** Unless it {@code needsValue}, a record that has its own extent gets an empty value, and counts for no read limit. */
     public @Nullable EncodedRecord findRecord(
             long[] extents, int fromIndex, int toIndex, byte[] key, boolean needsValue) {
         int keyHash = Bytes.computeChecksum(key, 0, key.length);
@@ -93,7 +93,7 @@ public final class ExtentReader {
             byte[] onlyKey = extent.findOnlyKey();
             if (onlyKey != null ? Arrays.equals(onlyKey, key) : extent.mayContainKey(keyHash)) {
                 if (onlyKey != null && !needsValue && extent.getHighestVersion() != Long.MAX_VALUE) {
-                    return EncodedRecord.encodeVersion(key, extent.getHighestVersion());
+                    return readWithoutValue(address, extent, key);
                 }
                 Block block = readBlock(address, extent, extent.findBlock(key));
                 int index = block.findLowerBound(key);
@@ -104,6 +104,15 @@ public final class ExtentReader {
             runEnd = runStart;
         }
         return null;
+    }
+
+    /** Only the checksum of the whole block covers an expiry time, so the block is read unless its start shows that there is none. */
+    private EncodedRecord readWithoutValue(long address, Extent extent, byte[] onlyKey) {
+        EncodedRecord withoutExpiry = EncodedRecord.encodeVersion(onlyKey, extent.getHighestVersion());
+        Slice start = readBytes(address, extent.getBlockStart(0), withoutExpiry.getLengthBytes() + Long.BYTES);
+        return withoutExpiry.isPrefixWithoutExpiry(start)
+                ? withoutExpiry
+                : loadBlock(address, extent, 0).getRecord(0).copyWithoutValue();
     }
 
     /** Returns the index of the run's last extent that does not start after {@code key}, or else {@code runStart}. */
@@ -149,7 +158,12 @@ public final class ExtentReader {
         if (endOffset - startOffset > maxBlockBytes && extent.findOnlyKey() != null) {
             throw new ReadLimitException();
         }
-        Slice block = readBytes(address, startOffset, endOffset - startOffset);
+        return loadBlock(address, extent, blockIndex);
+    }
+
+    private Block loadBlock(long address, Extent extent, int blockIndex) {
+        int startOffset = extent.getBlockStart(blockIndex);
+        Slice block = readBytes(address, startOffset, extent.getBlockEnd(blockIndex) - startOffset);
         largeBlockByteCount += block.getLength() > settings.blockBytes() ? block.getLength() : 0;
         if (!extent.isBlockIntact(blockIndex, block.getArray(), block.getOffset())) {
             throw new CorruptDataException("block", address);
