@@ -62,6 +62,10 @@ record Release(String commit, boolean hasSharedLog) {
                     .requireSuccess();
             return Files.move(stagingDirectory, sourceDirectory);
         } catch (IOException e) {
+            if (Files.exists(sourceDirectory)) {
+                // Another fork has extracted it meanwhile.
+                return sourceDirectory;
+            }
             throw new UncheckedIOException(e);
         }
     }

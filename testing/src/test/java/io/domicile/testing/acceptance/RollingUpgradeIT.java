@@ -103,7 +103,8 @@ class RollingUpgradeIT {
         String purgedId = "eu:purged-" + restorePoints.size();
         CLUSTER.runCommand("customer", "create", purgedId).requireSuccess();
         CLUSTER.runCommand("put", purgedId, "key", "kept").requireSuccess();
-        runCommand(commandLine, "customer", "purge", purgedId, "--wait").requireSuccess();
+        runCommand(commandLine, "customer", "purge", purgedId, "--wait", "--yes")
+                .requireSuccess();
         assertThat(CLUSTER.runCommand("get", purgedId, "key").stdout()).startsWith("kept");
 
         long transferCount = transfers.getTransferCount();
