@@ -81,7 +81,7 @@ final class RequestEncoder {
         }
         throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), contentBytes));
         ProtoWriter writer = beginRequest(digest, issuer, options, byteCount, call);
-        writer.writeBool(Request.LIMITS_REPLAY_FIELD_NUMBER, limitsReplays && isWrite && options.maxReadBytes() > 0);
+        writer.writeBool(Request.LIMITS_REPLAY_FIELD_NUMBER, limitsReplays && options.maxReadBytes() > 0);
         writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, byteCount);
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);

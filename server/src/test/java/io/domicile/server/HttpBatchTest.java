@@ -11,6 +11,8 @@ import io.domicile.client.ScanQuery;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,37 @@ class HttpBatchTest extends ClusterFixture {
         // The repeated write has taken effect, so it must not get a definite failure.
         assertThat(statuses.subList(0, 3)).containsExactly(413, 504, 413);
         assertThat(statuses.subList(3, 128)).containsOnly(200);
+    }
+
+    @Test
+    void countsTheKeysOfAScanTowardItsShare() throws IOException, InterruptedException {
+        client.transact(
+                "eu:bob",
+                IntStream.range(0, 100)
+                        .mapToObj(index -> Operation.put(index + "k".repeat(100), Contents.EMPTY))
+                        .toList());
+        String scan = "{'customer': 'eu:bob', 'scan': {}}";
+
+        assertThat(listStatuses(sendBatch(200, "eu-app", scan).get("outcomes"))).containsExactly(200);
+        assertThat(listStatuses(sendBatch(200, "eu-app", repeatCall(scan, 128)).get("outcomes")))
+                .containsOnly(413);
+    }
+
+    @Test
+    void treatsATransactionAsLargeIfItsPartsTogetherAre() throws IOException, InterruptedException {
+        client.createCustomer("eu:eve", "eu-1");
+        List<String> customerIds = List.of("eu:ada", "eu:eve");
+        customerIds.forEach(id -> client.put(id, "document", Contents.ofUtf8("v".repeat(200_000))));
+        String parts = customerIds.stream()
+                .map(id -> "{'customer': '" + id + "', 'operations': [{'op': 'get', 'key': 'document'}]}")
+                .collect(Collectors.joining(",", "{'parts': [", "]}"));
+
+        JsonNode result =
+                parseBody(200, nodes.sendRequest("eu-app", "POST", "/v1/transactions", parts.replace('\'', '"')));
+
+        assertThat(result.findValuesAsText("value")).map(String::length).containsExactly(200_000, 200_000);
+        assertThat(nodes.sendRequest("eu-operator", "GET", "/metrics", "").body())
+                .containsPattern("read_limits_exceeded\\S* [1-9]");
     }
 
     private JsonNode sendBatch(int expectedStatus, String user, String... calls)

@@ -28,7 +28,7 @@ public final class FeedCollector {
     public static final long POLL_MILLIS = 1_000;
 
     /** A page ends with the answer that reaches this size. */
-    private static final int PAGE_BYTES = 1 << 20;
+    public static final int PAGE_BYTES = 1 << 20;
 
     private static final int MAX_OPEN_REQUEST_COUNT = 16;
 

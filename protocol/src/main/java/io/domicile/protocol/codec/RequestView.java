@@ -237,9 +237,14 @@ public final class RequestView {
         return clockReading;
     }
 
-    /** Returns the limit that applies, or 0. None does after an unknown outcome, which only a result makes definite. */
+    /**
+     * Returns the limit that applies, or 0. After an unknown outcome, which only a result makes definite, there is one only for a
+     * sender whose memory depends on it.
+     */
     public int computeReadLimit() {
-        return maxReadBytes > 0 && !afterUnknownOutcome && (hasTransaction() || hasScan()) ? maxReadBytes : 0;
+        return maxReadBytes > 0 && (!afterUnknownOutcome || limitsReplay) && (hasTransaction() || hasScan())
+                ? maxReadBytes
+                : 0;
     }
 
     public int getMaxReadBytes() {

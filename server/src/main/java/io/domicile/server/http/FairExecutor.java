@@ -2,6 +2,7 @@ package io.domicile.server.http;
 
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.internal.FeedCollector;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.server.limits.MemoryBudget;
@@ -55,6 +56,11 @@ final class FairExecutor implements RequestExecutor {
     @Override
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         long startNanos = System.nanoTime();
+        head.setMemoryReserver(byteCount -> reserveMemory(caller, byteCount));
+        if (head.getEndpoint() == Endpoint.READ_CHANGES) {
+            // The client collects a page for up to a second. A queue would limit the ranges that a reader can poll.
+            reserveMemory(caller, FeedCollector.PAGE_BYTES);
+        }
         if (!Role.APP.hasPermission(head.getEndpoint().getRequiredPermission())
                 || head.getEndpoint().isDiagnostic()) {
             return delegate.executeRequest(caller, head, body);
@@ -81,11 +87,15 @@ final class FairExecutor implements RequestExecutor {
     /** A batch cannot run again as a large request, because some of its calls have taken effect. So it reserves all that it may read. */
     private CompletableFuture<FullHttpResponse> executeBatch(
             Identity caller, RequestHead head, byte[] body, long startNanos) {
-        if (!account.tryResize(RequestBody.CHARGE_PER_BYTE * (long) body.length + BatchEndpoint.MAX_READ_BYTES)) {
-            throw new DomicileException(
-                    ErrorCode.OVERLOADED, "user " + caller.name() + " has too many unfinished batches");
-        }
+        reserveMemory(caller, RequestBody.CHARGE_PER_BYTE * (long) body.length + BatchEndpoint.MAX_READ_BYTES);
         return executeWithEstimate(caller, head, body, startNanos);
+    }
+
+    private void reserveMemory(Identity caller, long byteCount) {
+        if (!account.tryResize(byteCount)) {
+            throw new DomicileException(
+                    ErrorCode.OVERLOADED, "user " + caller.name() + " has too many unfinished batches or pages");
+        }
     }
 
     private CompletableFuture<FullHttpResponse> executeWithEstimate(

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the {@link Gateway} for the change feed. A page is encoded outside the client's I/O thread. */
+/** The part of the {@link Gateway} for the change feed. */
 record FeedEndpoints(DomicileClient client) {
     @RefusesNull
     record FeedJson(String from, @Nullable Integer rangeCount) {}
@@ -44,17 +44,19 @@ record FeedEndpoints(DomicileClient client) {
 
     CompletableFuture<FullHttpResponse> readChanges(RequestHead head) {
         return client.readChanges(head.requireFeedCursor())
-                .thenApplyAsync(page -> createJsonResponse(
-                        OK,
-                        new PageJson(
+                .thenCompose(page -> PageEncoder.encodePage(
+                        head,
+                        PageEncoder.estimateBytes(page.events()),
+                        () -> new PageJson(
                                 encodeEvents(page.events()), page.cursor(), page.startTime(), page.resolvedTime())));
     }
 
     CompletableFuture<FullHttpResponse> readCustomerChanges(RequestHead head) {
         return client.readCustomerChanges(head.getCustomerId(), head.parseAfterVersion())
-                .thenApplyAsync(page -> createJsonResponse(
-                        OK,
-                        new CustomerChangesJson(
+                .thenCompose(page -> PageEncoder.encodePage(
+                        head,
+                        PageEncoder.estimateBytes(page.changes()),
+                        () -> new CustomerChangesJson(
                                 encodeEvents(page.changes()), page.hasGap(), page.version(), page.hasMore())));
     }
 

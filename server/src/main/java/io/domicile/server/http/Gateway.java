@@ -21,6 +21,7 @@ import io.domicile.client.Operation;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.Placement;
 import io.domicile.client.PlacementOptions;
+import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
@@ -105,8 +106,8 @@ final class Gateway implements RequestExecutor {
         return switch (head.getEndpoint()) {
             case LIST_CUSTOMERS ->
                 client.listCustomers(head.parseCustomerQuery())
-                        // The encoding of a full page would hold the client's I/O thread for milliseconds.
-                        .thenApplyAsync(page -> createJsonResponse(OK, CustomerPageJson.of(page)));
+                        .thenCompose(page -> PageEncoder.encodePage(
+                                head, PageEncoder.estimateBytes(page), () -> CustomerPageJson.of(page)));
             case OPEN_FEED -> feed.openFeed(body);
             case READ_CHANGES -> feed.readChanges(head);
             case READ_CUSTOMER_CHANGES -> feed.readCustomerChanges(head);
@@ -234,7 +235,11 @@ final class Gateway implements RequestExecutor {
     }
 
     private CompletableFuture<FullHttpResponse> transactAcross(RequestHead head, PartsJson parts) {
-        return client.transactAcross(parts.convertToParts(), head.getOptions())
+        // The client holds the results of all parts until the decision.
+        RequestOptions options = head.getOptions();
+        int partReadBytes =
+                Math.ceilDiv(options.maxReadBytes(), Math.max(1, parts.parts().size()));
+        return client.transactAcross(parts.convertToParts(), options.withMaxReadBytes(partReadBytes))
                 .thenApply(results -> createJsonResponse(OK, parts.convertResults(results)));
     }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -44,6 +45,7 @@ final class RequestHead {
     private final String resourceName;
     private final Map<String, List<String>> parameters;
     private RequestOptions options;
+    private LongConsumer memoryReserver = _ -> {};
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
     private final boolean serializesFiles;
@@ -99,6 +101,15 @@ final class RequestHead {
 
     void setMaxReadBytes(int byteCount) {
         options = options.withMaxReadBytes(byteCount);
+    }
+
+    void setMemoryReserver(LongConsumer reserver) {
+        memoryReserver = reserver;
+    }
+
+    /** Charges the caller {@code byteCount} bytes until the response exists, or throws {@code overloaded}. */
+    void reserveMemory(long byteCount) {
+        memoryReserver.accept(byteCount);
     }
 
     void keepHome() {

@@ -107,6 +107,22 @@ class AdmissionTest {
     }
 
     @Test
+    void keepsTheReadLimitOfTheHttpApiAfterAnUnknownOutcome() {
+        FaultScript.run(script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            Request retry = script.createPut("key", "new").toBuilder()
+                    .mergeTransaction(script.createGet("large").getTransaction())
+                    .setMaxReadBytes(VALUE_BYTES / 2)
+                    .setLimitsReplay(true)
+                    .setAfterUnknownOutcome(true)
+                    .build();
+
+            assertThat(script.call(EU, retry).getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
     void countsAReadOfTheTransactionsOwnPutTowardTheReadLimit() {
         FaultScript.run(script -> {
             Request write = script.createPut("key", "v".repeat(VALUE_BYTES)).toBuilder()

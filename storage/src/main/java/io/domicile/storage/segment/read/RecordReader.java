@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads headers and records on the shard's thread. {@link RecordStore} specifies the methods. */
 public final class RecordReader implements AutoCloseable {
+    private static final int SCANNED_RECORD_OVERHEAD_BYTES = 32;
+
     /** With more extents, the search for a key is too slow to repeat for each record that a copy reads. */
     private static final int MAX_UNCACHED_EXTENT_COUNT = 4;
 
@@ -119,6 +121,12 @@ public final class RecordReader implements AutoCloseable {
         return isFound;
     }
 
+    /** A scan also returns keys, and its caller retains objects for each record. */
+    private RecordView chargeScannedRecord(RecordView record) {
+        remainingReadBytes -= record.getKey().getLength() + SCANNED_RECORD_OVERHEAD_BYTES;
+        return chargeRecord(record);
+    }
+
     private RecordView chargeRecord(RecordView record) {
         remainingReadBytes -= record.getValue().getLength();
         if (remainingReadBytes < 0) {
@@ -148,7 +156,8 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public ScanStatus scanPrefix(long digestHigh, long digestLow, ScanView scan, Predicate<RecordView> pageVisitor) {
-        Predicate<RecordView> visitor = hasReadLimit ? record -> pageVisitor.test(chargeRecord(record)) : pageVisitor;
+        Predicate<RecordView> visitor =
+                hasReadLimit ? record -> pageVisitor.test(chargeScannedRecord(record)) : pageVisitor;
         if (!hasIntactCustomer(digestHigh, digestLow)) {
             return ScanStatus.COMPLETE;
         }
