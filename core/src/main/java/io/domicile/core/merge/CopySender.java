@@ -291,6 +291,7 @@ final class CopySender {
         }
         long sequence = customers.getHeader(digest).getSequence();
         return !uncommitted.contains(digest)
+                && !partition.getApplier().isRewriting(digest)
                 && (sequence == requesterSequence || (sequence < requesterSequence && !partition.isHeld(digest)));
     }
 

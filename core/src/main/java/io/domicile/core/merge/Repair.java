@@ -1,5 +1,6 @@
 package io.domicile.core.merge;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Checkpointer;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
@@ -133,6 +134,10 @@ final class Repair {
         damage.setNextRequestMillis(
                 clock.getNowMillis() + (damage.isUnrepairable() ? UNREPAIRABLE_RETRY_MILLIS : RETRY_MILLIS));
         partition.requestCopy(digest, damage.getBaseSequence());
+        if (damage.isUnrepairable() && partition.isHeld(digest)) {
+            // The commit of a purge no longer waits for a repair.
+            partition.getApplier().applyHeldChanges(digest);
+        }
     }
 
     private void advanceAdoption(Digest digest, Adoption adoption) {
@@ -140,6 +145,7 @@ final class Repair {
         long sequence = adoption.header().getSequence();
         boolean blocksLog = partition.equals(partitions.find(digest))
                 && (partition.isHeld(digest) || partition.isMergeRunning())
+                && !partition.getApplier().isRewriting(digest)
                 && customers.getHeader(digest).getSequence() < sequence;
         if (!blocksLog) {
             adoptions.remove(digest);
@@ -155,7 +161,8 @@ final class Repair {
     private void adoptHeader(Partition partition, Digest digest, CustomerHeader header) {
         CustomerHeader local = customers.getHeader(digest);
         boolean hasEarlierState = !customers.isDamaged(digest)
-                && local.getGeneration() == header.getGeneration()
+                && Moves.getArrivalGeneration(local) == Moves.getArrivalGeneration(header)
+                && local.getGeneration() <= header.getGeneration()
                 && Customers.isResident(header)
                 && (Customers.isResident(local) || local.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED);
         boolean isInRecovery = incarnations.findPlan(partition.getIndex()) != null;

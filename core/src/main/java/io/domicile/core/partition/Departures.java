@@ -9,11 +9,13 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.PeerMessage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Drops the replicas that have left the map. The map is no evidence that their successors still have the data, so each
- * waits until a listed replica confirms that the partition serves without it.
+ * waits until a listed replica of its own region confirms that it has all records, and that the partition serves without it.
+ * The other regions cannot know that: a successor also acknowledges entries that a purge has scrubbed.
  */
 public final class Departures {
     /** By then, every leader knows that the replica is not ready, and its followers have any promotion that it has begun. */
@@ -38,9 +40,7 @@ public final class Departures {
             if (hasLeftMap(partition)
                     && clock.getNowMillis()
                             >= firstQueryMillis.computeIfAbsent(partition, this::computeFirstQueryMillis)) {
-                partition
-                        .getReplicas()
-                        .getListedOthers()
+                listConfirmingReplicas(partition)
                         .forEach(other ->
                                 other.send(PeerMessage.newBuilder().setDepartureQuery(Empty.getDefaultInstance())));
             }
@@ -49,6 +49,7 @@ public final class Departures {
 
     public void receiveQuery(Partition partition, RemoteReplica from) {
         if (partition.getReplicas().findRestart() == null
+                && partition.hasAllRecords()
                 && partition.getGroups().stream().allMatch(group -> servesWithout(group, from.id()))) {
             from.send(PeerMessage.newBuilder().setDepartureConfirmation(Empty.getDefaultInstance()));
         }
@@ -58,6 +59,15 @@ public final class Departures {
         if (hasLeftMap(partition)) {
             lifecycle.dropReplica(partition);
         }
+    }
+
+    /** A successor on this node cannot open before the departure, so the other regions confirm in its place. */
+    private List<RemoteReplica> listConfirmingReplicas(Partition partition) {
+        List<RemoteReplica> others = partition.getReplicas().getListedOthers();
+        List<RemoteReplica> successors = others.stream()
+                .filter(other -> other.region() == localShard.getRegion())
+                .toList();
+        return successors.isEmpty() ? others : successors;
     }
 
     private static boolean servesWithout(RaftGroup group, int replicaId) {

@@ -43,6 +43,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     private long lastDeferredIndex;
 
+    /** No later entry has arrived without contents that this replica needs. */
+    private long lastScrubbedIndex;
+
     GroupHost(
             LocalShard localShard,
             Counters counters,
@@ -130,6 +133,13 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public boolean lacksContents(long committedIndex) {
+        return partition.getApplier().getHeldChanges().hasScrubbedChanges()
+                || Math.min(lastScrubbedIndex, committedIndex)
+                        > partition.getLogs().getProcessedIndex(getGroup());
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return listener.hasBacklogCapacity();
     }
@@ -198,6 +208,9 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             firstUrgentIndex =
                     partition.getLogs().getProcessedIndex(getGroup()) >= lastUrgentIndex ? index : firstUrgentIndex;
             lastUrgentIndex = index;
+        }
+        if (partition.getEntryFilter().lacksLiveContents(entry)) {
+            lastScrubbedIndex = getGroup().getLastIndex() + 1;
         }
         return partition.getEntryFilter().filterErased(entry);
     }

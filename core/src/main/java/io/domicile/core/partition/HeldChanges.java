@@ -56,6 +56,7 @@ final class HeldChanges {
 
     private final long[] detachedBytesByHome = new long[Topology.REGION_COUNT];
     private Digest nextGapDigest = Digest.MIN;
+    private int scrubbedCount;
 
     static Change createMarker(Digest digest, long sequence) {
         return Change.newBuilder()
@@ -73,6 +74,11 @@ final class HeldChanges {
 
     boolean contains(Digest digest) {
         return !changesBySequence.isEmpty() && changesBySequence.containsKey(digest);
+    }
+
+    /** Returns whether any held change is scrubbed or a marker, so that only a copy or a tombstone can release it. */
+    boolean hasScrubbedChanges() {
+        return scrubbedCount > 0;
     }
 
     /** Returns the lowest held index of a group's log that is not detached, or {@link Long#MAX_VALUE}. */
@@ -124,9 +130,10 @@ final class HeldChanges {
     }
 
     private void addToCustomer(Held held) {
-        changesBySequence
+        boolean isNew = changesBySequence
                 .computeIfAbsent(held.getDigest(), _ -> new TreeSet<>(ORDER))
                 .add(held);
+        scrubbedCount += isNew && held.change().getScrubbed() ? 1 : 0;
     }
 
     /** Removes the customer's changes in sequence order for as long as {@code consumer} accepts them. */
@@ -134,6 +141,7 @@ final class HeldChanges {
         TreeSet<Held> changes = changesBySequence.getOrDefault(digest, new TreeSet<>(ORDER));
         while (!changes.isEmpty() && consumer.test(changes.first())) {
             Held held = changes.removeFirst();
+            scrubbedCount -= held.change().getScrubbed() ? 1 : 0;
             if (detachedChanges.remove(held)) {
                 detachedBytesByHome[held.home()] -= held.estimateBytes();
             } else {

@@ -197,14 +197,21 @@ public final class Partition {
     }
 
     /**
-     * Returns whether this replica votes, and leads or closely follows all three groups. It has no detached changes, which its applied
-     * indexes would have passed without their effect.
+     * Returns whether this replica votes, leads or closely follows all three groups, and {@link #hasAllRecords}.
      */
     public boolean isCurrent() {
         return isVoting()
                 && !isReconciling()
-                && getDetachedChanges().isEmpty()
+                && hasAllRecords()
                 && groups.stream().allMatch(group -> group.getLeader() != null || group.isCaughtUpFollower());
+    }
+
+    /**
+     * Returns false while a change is detached, since the applied indexes have passed it without its effect, or is held without
+     * its contents. A purge scrubs the entries of a resident, so this replica can lack records that it has acknowledged.
+     */
+    boolean hasAllRecords() {
+        return getDetachedChanges().isEmpty() && !applier.getHeldChanges().hasScrubbedChanges();
     }
 
     /** Returns whether a merge has started, as opposed to waiting for that of another partition. */

@@ -88,7 +88,7 @@ public final class PartitionApplier {
             counters.count(Counter.CUSTOMERS_REPAIRED);
             counters.count(Counter.REPAIRS_ROLLED_FORWARD, header.getSequence() < previous.getSequence() ? 1 : 0);
             reportReplacement(digest, previous, customers.getHeader(digest));
-            waitList.wake(digest);
+            applyHeldChanges(digest);
         } else {
             customers.discardImport(digest);
         }
@@ -109,14 +109,27 @@ public final class PartitionApplier {
         CustomerHeader marked = header.toBuilder()
                 .setPlacement(LossMarks.markLoss(previous, header.getPlacement()))
                 .build();
-        customers.apply(ChangeView.copyOf(Change.newBuilder()
+        Change change = Change.newBuilder()
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setHeader(marked)
                 .setLostChangeCount(header.getSequence() - previous.getSequence() - 1)
-                .build()));
-        reportReplacement(digest, previous, marked);
+                .setRewritesRecords(header.getGeneration() > previous.getGeneration())
+                .build();
+        if (change.getRewritesRecords()) {
+            // A purge is among the lost changes, so the change is held until the records are in its generation.
+            heldChanges.drain(digest, held -> held.getSequence() <= header.getSequence());
+            detachedChanges.adoptChange(change, previous.getPlacement().getHome());
+        } else {
+            customers.apply(ChangeView.copyOf(change));
+            reportReplacement(digest, previous, marked);
+        }
         applyHeldChanges(digest);
+    }
+
+    /** Returns whether this replica is copying the customer's intact records into the generation of a purge. */
+    public boolean isRewriting(Digest digest) {
+        return customers.findRewrite(digest) != null && !customers.isDamaged(digest);
     }
 
     WaitList getWaitList() {
@@ -151,7 +164,8 @@ public final class PartitionApplier {
         detachedChanges.applyRestoredChanges(this::applyHeldChanges);
     }
 
-    void applyHeldChanges(Digest digest) {
+    /** Applies the customer's held changes that no longer follow a gap, or wait for a rewrite or a repair. */
+    public void applyHeldChanges(Digest digest) {
         if (heldChanges.contains(digest)) {
             heldChanges.drain(digest, held -> tryApply(ChangeView.copyOf(held.change()), held.home()));
         }

@@ -47,8 +47,7 @@ final class PartitionStatus {
             status.setLeading(true)
                     .setBlockedByStall(leadership.isBlockedByStall())
                     .setLeaderRegion(localRegion)
-                    .setCaughtUp(leadership.isServing()
-                            && partition.getDetachedChanges().isEmpty());
+                    .setCaughtUp(leadership.isServing() && partition.hasAllRecords());
             Quorums.listVoters(group.getMembership()).forEach(voter -> status.addQuorumNodeIds(voter.getNodeId()));
         } else if (leader != null) {
             status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());

@@ -37,11 +37,14 @@ public final class Rewriter {
         batchBytes = Math.min(settings.chunkBytes(), MAX_BATCH_BYTES);
     }
 
-    /** Returns whether the commit of a purge, which is the customer's next change, can be applied. Otherwise it starts the rewrite. */
+    /**
+     * Returns whether the commit of a purge, which is the customer's next change, can be applied. Otherwise it starts the rewrite.
+     * A damaged replica first waits for its repair: the commit scrubs its log, which the last intact replica may still need.
+     */
     public boolean prepareRewrite(Digest digest, int generation) {
         RecordRewrite rewrite = customers.findRewrite(digest);
         if (customers.isDamaged(digest)) {
-            return true;
+            return customers.isUnrepairable(digest);
         } else if (rewrite == null) {
             new Job(digest, customers.openRewrite(digest, generation)).task.wakeTask();
         }
@@ -86,17 +89,22 @@ public final class Rewriter {
             return false;
         }
 
-        /** Returns false if it must wait. The first batch needs no disk space, so a full disk holds no small customer. */
+        /** Returns false if it must wait. */
         private boolean copyBatch() {
-            boolean mustWait = rewrite.hasStarted()
-                    ? health.isCheckpointLagging() || !health.hasCapacity()
-                    : customers.hasImport(digest);
-            if (mustWait
+            if (!hasRoomForBatch()
+                    || (!rewrite.hasStarted() && customers.hasImport(digest))
                     || !load.isReady(customers.getStore(), clock, () -> rewrite.tryScan(batchBytes), task::wakeTask)) {
                 return false;
             }
             rewrite.copyBatch(batch, batchBytes);
             return true;
+        }
+
+        /** A batch ends with a whole record, of any size. The first one needs only memory, so a full disk holds no small customer. */
+        private boolean hasRoomForBatch() {
+            return health.hasCapacity()
+                    ? !health.isCheckpointLagging()
+                    : !rewrite.hasStarted() && !health.isBacklogged();
         }
     }
 }

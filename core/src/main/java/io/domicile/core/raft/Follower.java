@@ -78,6 +78,7 @@ final class Follower {
                 && !committer.hasLongBacklog()
                 && !state.isRecovering()
                 && !stateMachine.hasDetachedEntries()
+                && !stateMachine.lacksContents(leaderCommitIndex)
                 && !stateMachine.isMerging();
     }
 
@@ -185,9 +186,7 @@ final class Follower {
             return;
         }
         boolean isBacklog = append.getCommitIndex() - log.getCommitIndex() > settings.backlogEntryCount();
-        if (mayDetachEntries() && exceedsHeldLimit()) {
-            stateMachine.detachHeldEntries(redundantIndex);
-        }
+        detachExcessEntries();
         boolean acceptsContents = capacity.acceptsContents(state.getMembership(), from)
                 && (!committer.hasBacklog() || stateMachine.hasBacklogCapacity())
                 && !isBlockedByMerge();
@@ -222,7 +221,14 @@ final class Follower {
         } else {
             committer.commitEntries(Math.min(leaderCommitIndex, matchIndex), newCommitCount);
         }
-        recovery.observeMatch(matchIndex);
+        recovery.observeMatch(matchIndex, leaderCommitIndex);
+    }
+
+    /** Keeps a held entry from retaining all later ones in memory. A leader holds entries too, and calls this in its ticks. */
+    void detachExcessEntries() {
+        if (exceedsHeldLimit() && (mayDetachEntries() || !(stateMachine.isMerging() || recovery.isRestarting()))) {
+            stateMachine.detachHeldEntries(redundantIndex);
+        }
     }
 
     void tick() {
@@ -254,18 +260,20 @@ final class Follower {
     }
 
     /**
-     * Returns whether too many committed entries wait for a merge, for which no other limit counts them. A merge needs no
+     * Returns whether too many committed entries wait for a merge or a copy, for which no other limit counts them. Neither needs an
      * entry of any log, so the refusal of further ones ends with it. A quorum may need this follower, so a group may use
      * the whole limit of the shard, and keeps a fraction of it when other groups have used it up.
      */
     boolean isBlockedByMerge() {
         // The copy of a customer can outlast the merge. In a recovery, only later entries may be able to close its gap.
-        boolean awaitsCopy = stateMachine.hasDetachedEntries() && !state.isRecovering() && !log.isReconciling();
+        boolean awaitsCopy = stateMachine.hasDetachedEntries() && !recovery.isRestarting();
         return (stateMachine.isMerging() || awaitsCopy) && exceedsHeldLimit();
     }
 
     private boolean mayDetachEntries() {
-        return (stateMachine.isMerging() || stateMachine.hasDetachedEntries()) && !state.isRecovering();
+        return state.isRecovering()
+                ? stateMachine.hasDetachedEntries() && !stateMachine.isMerging() && !recovery.isRestarting()
+                : stateMachine.hasDetachedEntries() || stateMachine.isMerging();
     }
 
     private boolean exceedsHeldLimit() {

@@ -512,6 +512,7 @@ public final class RaftGroup implements EntryReader {
     public void tick() {
         checkResumed();
         state.saveCommitIndex(settings.backlogEntryCount());
+        follower.detachExcessEntries();
         if (leader != null) {
             leader.tick();
         } else {

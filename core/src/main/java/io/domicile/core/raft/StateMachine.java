@@ -36,6 +36,12 @@ public interface StateMachine {
     boolean hasDetachedEntries();
 
     /**
+     * Returns whether a committed entry has arrived without its contents, and no copy from a peer has replaced it yet. That covers
+     * the processed entries of all groups of this state machine, and those of this group up to {@code committedIndex}.
+     */
+    boolean lacksContents(long committedIndex);
+
+    /**
      * Returns null, or an entry to store instead of {@code entry}. That differs only in its payload, is not longer, and
      * shares no bytes with it.
      */

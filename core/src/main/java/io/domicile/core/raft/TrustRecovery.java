@@ -150,10 +150,20 @@ final class TrustRecovery {
         return !state.isRecovering() || areTermsBounded();
     }
 
-    void observeMatch(long matchIndex) {
-        if (state.isRecovering() && matchIndex >= targetIndex && !awaitsMerge()) {
+    /** The leader repeats its append until it gets a trusted acknowledgement. */
+    void observeMatch(long matchIndex, long leaderCommitIndex) {
+        if (state.isRecovering()
+                && matchIndex >= targetIndex
+                && !awaitsMerge()
+                && (isRestarting() || !stateMachine.lacksContents(leaderCommitIndex))) {
             restoreTrust();
         }
+    }
+
+    /** Returns whether an operator restarts the group. Its gaps may then close only by later entries, which need a quorum. */
+    boolean isRestarting() {
+        GroupRestart restart = members.findRestart();
+        return state.getLog().isReconciling() || (restart != null && restart.isUnfinished(state.getMembership()));
     }
 
     void restoreTrust() {

@@ -454,6 +454,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean lacksContents(long committedIndex) {
+        return false;
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return true;
     }

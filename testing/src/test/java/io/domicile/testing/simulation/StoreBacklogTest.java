@@ -145,7 +145,7 @@ class StoreBacklogTest {
         }
     }
 
-    private static void delayCheckpoints(SimulatedNode node, Duration delay) {
+    static void delayCheckpoints(SimulatedNode node, Duration delay) {
         node.getDevice().disk.delayQueues("store", delay);
     }
 }
