@@ -170,7 +170,8 @@ public final class BackupCommand {
                     int timeoutSeconds,
             @Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN);
-                BackupClient backup = BackupClient.connectAgent(router, selectJurisdiction(router), agent.name)) {
+                BackupClient backup = BackupClient.connectAgent(
+                        router, selectJurisdiction(router), agent.name, BackupClient.coversTime(null))) {
             String jurisdiction = selectJurisdiction(router);
             long time = AcknowledgedTime.fetchTime(router.getClient(jurisdiction));
             BackupReport report = backup.waitForTime(time, Duration.ofSeconds(timeoutSeconds), console::printProgress);
@@ -187,7 +188,8 @@ public final class BackupCommand {
     @Command(name = "verify", description = "Make an agent read its whole repository and check every checksum.")
     void verifyRepository(@Mixin AgentOption agent, @Mixin ConnectionOptions connection) {
         try (Router router = connection.connect(Role.ADMIN);
-                BackupClient backup = BackupClient.connectAgent(router, selectJurisdiction(router), agent.name)) {
+                BackupClient backup =
+                        BackupClient.connectAgent(router, selectJurisdiction(router), agent.name, _ -> true)) {
             List<BackupVerification> shards = backup.verifyRepository();
             Verification result = new Verification(
                     backup.getName(),

@@ -36,7 +36,7 @@ final class SeedCommand {
             names = "--at",
             paramLabel = "TIME",
             converter = HybridTimeConverter.class,
-            description = "The same for all nodes. Default: the backup's restore point.")
+            description = "The same for all nodes. Default: the newest restore point of all agents.")
     private @Nullable Long requestedTime;
 
     @Mixin
@@ -81,10 +81,12 @@ final class SeedCommand {
                 !backups.isEmpty(),
                 config.topologyFile() + " lists no backup agent" + (agent.name == null ? "" : " named " + agent.name)
                         + "; replace that file with cluster.json of the cluster directory");
-        return BackupClient.connectFirstAgent(
+        return BackupClient.selectAgent(
                 seeder.getTopology(),
                 backups,
-                new CredentialFiles(config.caFile(), config.certFile(), config.keyFile()));
+                new CredentialFiles(config.caFile(), config.certFile(), config.keyFile()),
+                BackupClient.coversTime(requestedTime),
+                /* requiresAll= */ requestedTime == null);
     }
 
     /** The agent refuses a time that any partition lacks, before the data directory is bound to it. */
@@ -131,10 +133,11 @@ final class SeedCommand {
 
     private static String formatResult(Result result) {
         return """
-                Seeded %s with %d customers as of %s.
+                Seeded %s from %s with %d customers as of %s.
                 %d were created or arrived later, %d have an earlier state because of a gap in the backup, and %d more are lost.
                 Seed the other nodes with the same --at, start all nodes, and run 'region recover'.""".formatted(
                         result.node(),
+                        result.agent(),
                         result.customerCount(),
                         result.time(),
                         result.laterCustomerCount(),

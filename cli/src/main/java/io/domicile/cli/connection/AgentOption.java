@@ -5,6 +5,9 @@ import picocli.CommandLine.Option;
 
 /** The {@code --agent} option. A picocli mixin. */
 public final class AgentOption {
-    @Option(names = "--agent", paramLabel = "NAME", description = "The backup agent. Default: the first that answers.")
+    @Option(
+            names = "--agent",
+            paramLabel = "NAME",
+            description = "The backup agent. Default: the first that has the time, or else the most recent.")
     public @Nullable String name;
 }

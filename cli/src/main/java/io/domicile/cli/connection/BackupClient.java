@@ -38,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,9 @@ public final class BackupClient implements AutoCloseable {
                 "backup", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
     }
 
-    /** Connects to the agent called {@code name}, or else to the first of the jurisdiction that answers. */
-    public static BackupClient connectAgent(Router router, String jurisdiction, @Nullable String name) {
+    /** Connects to the agent called {@code name}, or else to that of {@link #selectAgent}. */
+    public static BackupClient connectAgent(
+            Router router, String jurisdiction, @Nullable String name, Predicate<BackupReport> isSufficient) {
         List<Topology.Backup> backups = listAgents(router, jurisdiction, name);
         if (backups.isEmpty()) {
             // The map of a cluster directory can be old.
@@ -76,24 +78,59 @@ public final class BackupClient implements AutoCloseable {
                 !backups.isEmpty(),
                 "jurisdiction " + jurisdiction + " has no backup agent"
                         + (name == null ? "; run 'backup add'" : " named '" + name + "'"));
-        return connectFirstAgent(router.getTopology(), backups, router.getCredentials(jurisdiction));
+        return selectAgent(
+                router.getTopology(),
+                backups,
+                router.getCredentials(jurisdiction),
+                isSufficient,
+                /* requiresAll= */ false);
     }
 
-    /** Connects to the first of {@code backups} that answers. The list is not empty. */
-    public static BackupClient connectFirstAgent(
-            Topology topology, List<Topology.Backup> backups, CredentialFiles files) {
+    /**
+     * Connects to the first of {@code backups} whose report {@code isSufficient}, or else to that with the newest restore point. The
+     * list is not empty.
+     *
+     * @param requiresAll an agent that does not answer is an error, since it may have a newer restore point
+     */
+    public static BackupClient selectAgent(
+            Topology topology,
+            List<Topology.Backup> backups,
+            CredentialFiles files,
+            Predicate<BackupReport> isSufficient,
+            boolean requiresAll) {
         CommandException failure = null;
+        Topology.Backup newest = null;
+        long newestTime = -1;
         for (Topology.Backup backup : backups) {
             BackupClient client = new BackupClient(topology, backup, files);
             try {
-                client.fetchReport();
-                return client;
+                BackupReport report = client.fetchReport();
+                if (backups.size() == 1 || isSufficient.test(report)) {
+                    return client;
+                } else if (report.getRestorePoint() > newestTime) {
+                    newest = backup;
+                    newestTime = report.getRestorePoint();
+                }
             } catch (CommandException e) {
-                client.close();
                 failure = e;
             }
+            client.close();
         }
-        throw Objects.requireNonNull(failure);
+        if (newest == null) {
+            throw Objects.requireNonNull(failure);
+        } else if (requiresAll && failure != null) {
+            throw new CommandException(
+                    CommandException.UNAVAILABLE,
+                    "%s; start it, since it may have a newer restore point, or accept that of %s with --agent %s"
+                            .formatted(failure.getMessage(), HybridTimes.formatTime(newestTime), newest.name()),
+                    failure);
+        }
+        return new BackupClient(topology, newest, files);
+    }
+
+    /** Returns the test of whether an agent can restore {@code time}. With null, none passes, so the newest is selected. */
+    public static Predicate<BackupReport> coversTime(@Nullable Long time) {
+        return report -> time != null && report.getEarliestTime() <= time && time <= report.getRestorePoint();
     }
 
     public String getName() {

@@ -107,7 +107,8 @@ final class BackupReader implements AutoCloseable {
     }
 
     private Agent connectAgent(DomicileClient client) {
-        BackupClient backup = BackupClient.connectAgent(router, client.getJurisdiction(), agentName);
+        BackupClient backup =
+                BackupClient.connectAgent(router, client.getJurisdiction(), agentName, BackupClient.coversTime(time));
         boolean isPast = time != null && time <= HybridTimes.fromInstant(Instant.now());
         long neededTime = countsLaterWrites ? AcknowledgedTime.fetchTime(client) : 0;
         BackupReport report = backup.waitForTime(
