@@ -69,16 +69,15 @@ public final class AgentApi {
     private final AgentAuthorizer authorizer;
     private final PortLimits limits = PortLimits.createForProcess("port");
 
-    AgentApi(TlsContexts tls, DomicileClient client, List<AgentShard> shards) {
+    AgentApi(TlsContexts tls, DomicileClient client, AgentAuthorizer authorizer, List<AgentShard> shards) {
         this.tls = tls;
         this.client = client;
         this.shards = shards;
         loops = EventLoops.createGroup("backup-http", shards.size());
-        authorizer = new AgentAuthorizer(tls, client, loops.next());
+        this.authorizer = authorizer;
     }
 
     void bindPort(String host, int port) throws IOException {
-        authorizer.startSurveys();
         limits.startShedding(loops);
         ChannelFuture binding = new ServerBootstrap()
                 .group(loops)

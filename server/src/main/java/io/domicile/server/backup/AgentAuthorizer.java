@@ -7,13 +7,16 @@ import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Connector;
+import io.domicile.transport.EventLoops;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until a node has sent its map.
@@ -34,18 +37,25 @@ final class AgentAuthorizer {
 
     private final TlsContexts tls;
     private final DomicileClient client;
-    private final EventLoop loop;
+    private final EventLoop loop = EventLoops.createGroup("backup-survey", 1).next();
     private volatile MapState mapState = MapState.UNKNOWN;
+    private volatile @Nullable Topology receivedTopology;
     private CompletableFuture<Void> survey = CompletableFuture.completedFuture(null);
 
-    AgentAuthorizer(TlsContexts tls, DomicileClient client, EventLoop loop) {
+    AgentAuthorizer(TlsContexts tls, DomicileClient client) {
         this.tls = tls;
         this.client = client;
-        this.loop = loop;
+    }
+
+    /** Asks the nodes, and returns the topology as one has last sent it. It blocks. */
+    Optional<Topology> fetchTopology() {
+        surveyNodes().join();
+        return Optional.ofNullable(receivedTopology);
     }
 
     void startSurveys() {
-        loop.scheduleWithFixedDelay(this::surveyNodes, 0, SURVEY_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        loop.scheduleWithFixedDelay(
+                this::surveyNodes, SURVEY_INTERVAL_SECONDS, SURVEY_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     /** The result fails with a {@link DomicileException} as its cause unless {@code caller} may read the repository. */
@@ -104,6 +114,7 @@ final class AgentAuthorizer {
             answer.addListener(_ -> {
                 if (answer.isSuccess()) {
                     client.updateTopology(answer.getNow().getTopology());
+                    receivedTopology = answer.getNow().getTopology();
                     mapState = MapState.CONFIRMED;
                     result.complete(null);
                 } else if (answers.stream().allMatch(each -> each.cause() != null)) {

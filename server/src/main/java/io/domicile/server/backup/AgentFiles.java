@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * backup.json                        the settings
  * cluster.json, cluster.secret       the agent keeps the maps up to date
  * ca.pem, backup.pem, backup.key     read again when they change
+ * first-start.json                   the stores exist, and which file the label is
  * DATA_DIRECTORY/repository.json     the identity of the repository
  * DATA_DIRECTORY/store-N/            the store of each shard
  * </pre>
@@ -68,6 +69,10 @@ public record AgentFiles(Path directory) {
 
     public Path getTopologyFile() {
         return directory.resolve("cluster.json");
+    }
+
+    Path getFirstStartFile() {
+        return directory.resolve("first-start.json");
     }
 
     public Path getSecretFile() {
@@ -123,7 +128,7 @@ public record AgentFiles(Path directory) {
         return readJson(getTopologyFile(), Topology.class);
     }
 
-    private static <T> T readJson(Path file, Class<T> type) throws IOException {
+    static <T> T readJson(Path file, Class<T> type) throws IOException {
         try {
             return StrictJson.parseFile(file, type);
         } catch (InvalidJsonException e) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,16 +96,22 @@ public final class BackupAgent {
                                         Files.readString(files.getSecretFile()).strip()))
                 .setIoThreadCount(storedTopology.shardCount())
                 .build()) {
+            RepositoryCheck check = new RepositoryCheck(files);
+            check.requireOriginalFiles(storedTopology.shardCount());
             for (int index = 0; index < storedTopology.shardCount(); index++) {
                 shards.add(openShard(index, backup, client));
             }
-            new AgentApi(credentials.getTls(), client, shards).bindPort(listenHost, backup.port());
-            shards.forEach(AgentShard::start);
+            check.recordFirstStart();
+            AgentAuthorizer authorizer = new AgentAuthorizer(credentials.getTls(), client);
+            new AgentApi(credentials.getTls(), client, authorizer, shards).bindPort(listenHost, backup.port());
             LOG.info(
                     "Backup agent {} of jurisdiction {} listens on port {}",
                     backup.name(),
                     identity.jurisdiction(),
                     backup.port());
+            confirmSettings(backup, authorizer);
+            shards.forEach(AgentShard::start);
+            authorizer.startSurveys();
             List<String> problems = List.of();
             while (true) {
                 Thread.sleep(MAINTENANCE_INTERVAL);
@@ -119,6 +126,31 @@ public final class BackupAgent {
                         .filter(problem -> !problem.isEmpty() && !previous.contains(problem))
                         .forEach(problem -> LOG.warn("The backup makes no progress: {}", problem));
             }
+        }
+    }
+
+    /** Waits for a node's map. The stored one has no checksum, and a wrong retention would discard history. */
+    private void confirmSettings(Topology.Backup backup, AgentAuthorizer authorizer) throws InterruptedException {
+        Optional<Topology> confirmed = authorizer.fetchTopology();
+        if (confirmed.isEmpty()) {
+            LOG.warn("The backup makes no progress until a node accepts its connection");
+        }
+        while (confirmed.isEmpty()) {
+            Thread.sleep(MAINTENANCE_INTERVAL);
+            credentials.reloadChangedFiles();
+            confirmed = authorizer.fetchTopology();
+        }
+        requireSupportedLevel(confirmed.get());
+        if (confirmed
+                .get()
+                .findJurisdiction(identity.jurisdiction())
+                .flatMap(map -> map.findBackup(backup.name()))
+                .filter(listed -> listed.diskId().equals(backup.diskId())
+                        && listed.retentionSeconds() != backup.retentionSeconds())
+                .isPresent()) {
+            storeTopology(confirmed.get());
+            throw new IllegalArgumentException(files.getTopologyFile()
+                    + " was damaged: the nodes have another retention_seconds; start the agent again with their map");
         }
     }
 

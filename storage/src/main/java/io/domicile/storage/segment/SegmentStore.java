@@ -54,6 +54,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
@@ -157,6 +158,15 @@ public final class SegmentStore implements RecordStore {
                 new Loader(disk, storage.files(), storage.shardReader().getSource()),
                 readAhead);
         writer = new RecordWriter(recovered, cache, deletedRanges, spiller, importWriter, pipeline);
+    }
+
+    /**
+     * Names a file that is absent, short or unreadable, without which an open would overwrite records. It changes nothing.
+     *
+     * @param mayBeNew a directory without segments needs no manifest
+     */
+    public static Optional<String> findMissingFile(Disk disk, boolean mayBeNew) {
+        return StoreRecovery.findMissingFile(disk, mayBeNew);
     }
 
     /**

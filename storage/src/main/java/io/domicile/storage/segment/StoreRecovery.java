@@ -33,6 +33,7 @@ import io.domicile.storage.segment.run.ExtentSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -128,6 +129,22 @@ final class StoreRecovery {
         space.measureSpace();
 
         return recovery.result;
+    }
+
+    /** See {@link SegmentStore#findMissingFile}. */
+    static Optional<String> findMissingFile(Disk disk, boolean mayBeNew) {
+        List<String> fileNames = disk.listFiles();
+        Manifest manifest = new ManifestFiles(disk).readManifest(fileNames);
+        if (manifest == null) {
+            return mayBeNew && fileNames.stream().allMatch(name -> SegmentFiles.parseSlot(name) == -1)
+                    ? Optional.empty()
+                    : Optional.of(ManifestFiles.NAMES.getFirst());
+        }
+        return manifest.segments().stream()
+                .filter(segment -> !fileNames.contains(SegmentFiles.getFileName(segment.slot))
+                        || getFileSize(disk, segment.slot) < segment.sizeBytes)
+                .map(segment -> SegmentFiles.getFileName(segment.slot))
+                .findFirst();
     }
 
     /** Removes the slots of the listed segments from {@code unlistedSlots}, and opens the files of all. */

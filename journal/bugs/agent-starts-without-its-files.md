@@ -1,0 +1,17 @@
+# An agent opened an incomplete or moved repository
+
+**Found by** two models that tested the backups, and followed the manual's step for another volume.
+
+| Symptom | Cause |
+|---|---|
+| Without `store-0`, the agent started empty, and signed erasures while the old store kept the records. | It created a missing store. |
+| One start while a segment or the manifests were absent was refused, but the complete repository never started again. Up to 40 of 40 values were zeroed. | A store's open is made for a node with peers: it drops what is missing, and overwrites what is unlisted. The agent refused only afterwards. |
+| After `mv data` to another volume, an erasure was `done` while the old device had the card number. | Nothing bound the disk id to the files. |
+
+**Fix.** `RepositoryCheck` reads the manifests before any store is opened. `first-start.json` records that the stores exist, and the label's inode number and birth time.
+It is a file of its own, because 0.4.0 refuses a label with another field. It is outside `data`, which an interrupted move splits.
+
+**Cost.** After a move, the operator must destroy the old volume and delete that file; no receipt records this. A store or a move that is missed at the first start of
+this version stays unnoticed, as does one where the agent cannot write to its own directory.
+
+**Test.** `BackupStartIT.refusesToStartWithoutAStore`, both `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.

@@ -1,0 +1,71 @@
+package io.domicile.server.backup;
+
+import io.domicile.server.json.StrictJson;
+import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.disk.FileDisk;
+import io.domicile.storage.segment.SegmentStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that an agent has all files of its original repository, before it opens a store. An open discards what the files lack, and
+ * the agent would sign erasures for files that are elsewhere.
+ */
+record RepositoryCheck(AgentFiles files) {
+    private static final Logger LOG = LoggerFactory.getLogger(RepositoryCheck.class);
+    private static final int FIRST_START_FORMAT_VERSION = 1;
+
+    /** No copy has the inode number and the birth time of the label. Without birth times, the latter is its modification time. */
+    private record FirstStart(int formatVersion, long labelInode, String labelBirthTime) {}
+
+    /** Throws an {@link IllegalArgumentException} for the operator, and changes nothing. */
+    void requireOriginalFiles(int shardCount) throws IOException {
+        boolean hasStarted = Files.exists(files.getFirstStartFile());
+        for (int index = 0; index < shardCount; index++) {
+            Path store = files.findStoreDirectory(index);
+            Optional<Path> missingFile = Files.isDirectory(store)
+                    ? SegmentStore.findMissingFile(FileDisk.openReadOnly(store), /* mayBeNew= */ !hasStarted)
+                            .map(store::resolve)
+                    : Optional.of(store).filter(_ -> hasStarted);
+            if (missingFile.isPresent()) {
+                throw new IllegalArgumentException(missingFile.get()
+                        + " is missing or damaged, and nothing was changed; put the file back, or else run 'backup add' with a new name,"
+                        + " and 'backup remove' once this repository is destroyed");
+            }
+        }
+        if (hasStarted
+                && !AgentFiles.readJson(files.getFirstStartFile(), FirstStart.class)
+                        .equals(describeLabel())) {
+            throw new IllegalArgumentException(files.findDataDirectory()
+                    + " is a copy, or was moved from another volume, whose blocks no erasure would reach; destroy that volume or its key,"
+                    + " and then delete " + files.getFirstStartFile());
+        }
+    }
+
+    /** Call it once every store exists. */
+    void recordFirstStart() {
+        try {
+            if (!Files.exists(files.getFirstStartFile())) {
+                DataDirectory.replaceFile(files.getFirstStartFile(), StrictJson.encodeIndented(describeLabel()));
+            }
+        } catch (IOException e) {
+            // A full volume must not stop the erasures.
+            LOG.warn("Cannot record the first start, so the next one cannot notice a missing store: {}", e.toString());
+        }
+    }
+
+    private FirstStart describeLabel() throws IOException {
+        Path label = files.findLabelFile();
+        return new FirstStart(
+                FIRST_START_FORMAT_VERSION,
+                (long) Files.getAttribute(label, "unix:ino"),
+                Files.readAttributes(label, BasicFileAttributes.class)
+                        .creationTime()
+                        .toString());
+    }
+}

@@ -1,0 +1,121 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.testing.harness.DataFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An agent refuses files that are not its complete repository, and that refusal loses nothing. */
+class BackupStartIT {
+    private static final String AGENT = "eu-backup-0";
+
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    @TempDir
+    private Path directory;
+
+    private final String customerId = "eu:" + UUID.randomUUID();
+    private final String value = "value-" + UUID.randomUUID();
+    private Path agentDirectory;
+    private String time;
+
+    @BeforeEach
+    void stopAgentAfterRestorePoint() throws IOException {
+        CLUSTER.runLocal("add-backup", "eu");
+        agentDirectory = Path.of(CLUSTER.readStatus().at("/backups/0/directory").asText());
+        Curl app = new Curl(CLUSTER, "eu-1", "app");
+        app.createCustomer(customerId);
+        app.putRecord(customerId, "key", value);
+        time = CLUSTER.runForJson("backup", "create", "--region=eu-1")
+                .required("restore_point")
+                .asText();
+        CLUSTER.runLocal("kill", AGENT);
+    }
+
+    @Test
+    void refusesToStartWithoutAStore() throws IOException {
+        assertRefusedWithout(List.of(agentDirectory.resolve("data/store-0")));
+    }
+
+    @Test
+    void keepsItsRepositoryIfASegmentIsAbsentAtOneStart() throws IOException {
+        assertRefusedWithout(findSegments());
+    }
+
+    @Test
+    void keepsItsRepositoryIfTheManifestsAreAbsentAtOneStart() throws IOException {
+        Path store = findSegments().getFirst().getParent();
+        assertRefusedWithout(List.of(store.resolve("manifest-a"), store.resolve("manifest-b")));
+    }
+
+    @Test
+    void startsOnACopyOnlyOnceTheOriginalIsDestroyed() throws IOException {
+        DataFiles.replaceDirectory(agentDirectory.resolve("data"), directory);
+        DataFiles.replaceDirectory(directory, agentDirectory.resolve("data"));
+
+        assertThat(CLUSTER.runCommand("local", "restart", AGENT).stderr()).contains("is a copy", "destroy");
+
+        Files.delete(agentDirectory.resolve("first-start.json"));
+        assertAgentRestores();
+    }
+
+    @Test
+    void replacesADamagedRetentionBeforeItDropsHistory() throws IOException {
+        Path mapFile = agentDirectory.resolve("cluster.json");
+        JsonNode topology = ClusterExtension.MAPPER.readTree(mapFile.toFile());
+        ((ObjectNode) topology.at("/jurisdictions/0/backups/0")).put("retention_seconds", 1);
+        ClusterExtension.MAPPER.writeValue(mapFile.toFile(), topology);
+
+        // The agent may listen before it exits.
+        CLUSTER.runCommand("local", "restart", AGENT);
+
+        ClusterExtension.waitUntil(
+                "the exit of the agent",
+                () -> CLUSTER.runLocal("status").stdout().contains("\"down\""));
+        assertThat(agentDirectory.resolve("output.log")).content().contains("cluster.json was damaged");
+        assertAgentRestores();
+    }
+
+    private void assertRefusedWithout(List<Path> paths) throws IOException {
+        for (int index = 0; index < paths.size(); index++) {
+            Files.move(paths.get(index), directory.resolve("file-" + index));
+        }
+
+        assertThat(CLUSTER.runCommand("local", "restart", AGENT).stderr()).contains("nothing was changed");
+
+        for (int index = 0; index < paths.size(); index++) {
+            Files.move(directory.resolve("file-" + index), paths.get(index));
+        }
+        assertAgentRestores();
+    }
+
+    private void assertAgentRestores() {
+        CLUSTER.runLocal("restart", AGENT);
+        CLUSTER.runCommand("backup", "create", "--region=eu-1").requireSuccess();
+        assertThat(CLUSTER.runCommand("backup", "export", customerId, "--at", time)
+                        .requireSuccess()
+                        .stdout())
+                .contains(value);
+    }
+
+    private List<Path> findSegments() {
+        return CommandResult.runCommand(List.of(
+                        "grep", "-rlF", value, agentDirectory.resolve("data").toString()))
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .map(Path::of)
+                .toList();
+    }
+}
