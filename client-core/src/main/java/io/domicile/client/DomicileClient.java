@@ -308,7 +308,7 @@ public final class DomicileClient implements AutoCloseable {
         return transactAcross(parts, RequestOptions.DEFAULT);
     }
 
-    /** The first part's customer stores the idempotency key, so a repeat must have the same parts in the same order. */
+    /** The first part's customer stores the idempotency key, so a repeat in another order is {@code idempotency_mismatch}. */
     public CompletableFuture<PartResults> transactAcross(List<Part> parts, RequestOptions options) {
         return partSender.sendParts(parts, options);
     }

@@ -174,7 +174,7 @@ public final class BackupRestorer {
     private static String describeEffects(List<Outcome> previews) {
         List<RestorePlan.Effect> effects = previews.stream()
                 .map(preview -> Objects.requireNonNull(preview.effect()))
-                .filter(effect -> !effect.changesNothing())
+                .filter(effect -> !effect.changesNothing() || effect.undoneWriteCount() > 0)
                 .toList();
         long unreadableCount =
                 effects.stream().filter(effect -> effect.version() == null).count();

@@ -32,6 +32,7 @@ final class RestorePlan implements Closeable {
      *
      * @param version the customer's version before the restore; null if its records cannot be read, so all are replaced
      * @param restoredTime that of the backup's state
+     * @param undoneWriteCount also of writes whose effects on the records cancel out, or that only stored an idempotency key
      */
     record Effect(@Nullable Long version, String restoredTime, long undoneWriteCount, long putCount, long deleteCount) {
         boolean changesNothing() {
@@ -82,7 +83,11 @@ final class RestorePlan implements Closeable {
             part.setExpectedVersion(version);
         }
         Effect effect = visitDifferences(backup, this::addOperation);
-        if (!effect.changesNothing()) {
+        // Equal records can hide later writes, whose idempotency keys must be undone. The agent may lack the latest
+        // ones.
+        if (!effect.changesNothing()
+                || effect.undoneWriteCount() > 0
+                || part.getExpectedVersion() != part.getRestoredVersion()) {
             sendPart(/* hasMore= */ false);
         }
         return effect;
@@ -123,11 +128,10 @@ final class RestorePlan implements Closeable {
             visitor.accept(createPut(takeRestored(restored)));
         }
         BackupCustomer summary = backup.summary();
-        boolean isUnchanged = version != null && putCount + deleteCount == 0;
         return new Effect(
                 version,
                 HybridTimes.formatTime(summary.getTime()),
-                isUnchanged ? 0 : summary.getLaterWriteCount(),
+                summary.getLaterWriteCount(),
                 putCount,
                 deleteCount);
     }

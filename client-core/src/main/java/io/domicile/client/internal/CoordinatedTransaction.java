@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It confirms the decider's residence. A customer who does not exist yet could store no fence.
- *   <li>It prepares all other parts in parallel.
+ *   <li>It prepares all other parts in parallel. A first part with an idempotency key precedes them, so that a repeat
+ *       writes no contents to any log.
  *   <li>It sends the decider's part, whose commit is that of the transaction.
  *   <li>It resolves the intents, and then lets the decider forget. The caller does not wait for that.
  * </ol>
@@ -102,8 +103,23 @@ final class CoordinatedTransaction<T> {
                                         .toList()))
                 .build();
         List<Reply<T>> replies = new ArrayList<>(Collections.nCopies(deciderIndex, null));
-        AtomicInteger remainingCount = new AtomicInteger(deciderIndex);
-        for (int index = 0; index < deciderIndex; index++) {
+        if (!hasKey() || deciderIndex == 1) {
+            prepareInParallel(0, prepare, replies);
+            return;
+        }
+        sendPart(0, TransactionPart.newBuilder().setPrepare(prepare), reply -> {
+            if (reply.partTime() == 0) {
+                finishPreparation(List.of(reply));
+            } else {
+                replies.set(0, reply);
+                prepareInParallel(1, prepare, replies);
+            }
+        });
+    }
+
+    private void prepareInParallel(int firstIndex, Prepare prepare, List<Reply<T>> replies) {
+        AtomicInteger remainingCount = new AtomicInteger(deciderIndex - firstIndex);
+        for (int index = firstIndex; index < deciderIndex; index++) {
             int partIndex = index;
             sendPart(index, TransactionPart.newBuilder().setPrepare(prepare), reply -> {
                 replies.set(partIndex, reply);
@@ -137,8 +153,7 @@ final class CoordinatedTransaction<T> {
             if (failure != null && isTransient(failure)) {
                 transientIndex = transientIndex < 0 ? index : transientIndex;
             } else if (replies.get(index).partTime() == 0) {
-                // The first part may have stored a failure under the key.
-                return transientIndex == 0 && hasKey() ? 0 : index;
+                return index;
             }
         }
         return transientIndex;
@@ -187,7 +202,7 @@ final class CoordinatedTransaction<T> {
     }
 
     private void abortParts(List<Reply<T>> replies) {
-        for (int index = 0; index < deciderIndex; index++) {
+        for (int index = 0; index < replies.size(); index++) {
             Failure failure = replies.get(index).failure();
             if (replies.get(index).partTime() != 0 || (failure != null && isUnknown(failure))) {
                 resolvePart(index, 0, hasSucceeded -> {});
@@ -263,6 +278,7 @@ final class CoordinatedTransaction<T> {
         TransactionPart fields = step.setId(id)
                 .setPartCount(transaction.writingPartCount)
                 .setFingerprint(index == 0 ? transaction.fingerprint : ByteString.EMPTY)
+                .setMarker(transaction.marker)
                 .build();
         ProtoWriter writer = new ProtoWriter(part.request().getLength() + 2 * fields.getSerializedSize());
         writer.writeRawBytes(part.request());
@@ -283,7 +299,7 @@ final class CoordinatedTransaction<T> {
     }
 
     private boolean hasKey() {
-        return !transaction.fingerprint.isEmpty();
+        return !transaction.marker.isEmpty();
     }
 
     private static boolean isUnknown(Failure failure) {

@@ -26,13 +26,16 @@ public final class TransactionParts {
     /** Empty without an idempotency key. */
     final ByteString fingerprint;
 
+    /** Empty unless the transaction writes with an idempotency key. */
+    final ByteString marker;
+
     final @Nullable Failure validationFailure;
 
     /** Validates {@code requests}, whose bytes must not change. Only the first may have an idempotency key. */
     public TransactionParts(List<Slice> requests, Digester digester) {
         Failure failure = validatePartCount(requests.size());
         RequestView view = new RequestView();
-        ProtoWriter commands = new ProtoWriter();
+        List<ByteString> commands = new ArrayList<>();
         ByteString idempotencyKey = ByteString.EMPTY;
         int writingCount = 0;
         for (int index = 0; index < requests.size() && failure == null; index++) {
@@ -44,9 +47,7 @@ public final class TransactionParts {
             writingCount += view.hasMutation() ? 1 : 0;
             idempotencyKey = index == 0 ? view.getIdempotencyKey().toByteString() : idempotencyKey;
             if (!idempotencyKey.isEmpty()) {
-                commands.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
-                commands.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
-                commands.writeBytes(Request.TRANSACTION_FIELD_NUMBER, view.getEncodedCommand());
+                commands.add(encodeCommand(digest, view));
             }
         }
         validationFailure = failure;
@@ -54,7 +55,26 @@ public final class TransactionParts {
         // The first customer stores it, so it must reveal nothing of the others' contents without the secret.
         fingerprint = idempotencyKey.isEmpty()
                 ? ByteString.EMPTY
-                : digester.computeCommandDigest(commands.getSlice().toByteArray());
+                : digester.computeCommandDigest(ByteString.copyFrom(commands).toByteArray());
+        marker = idempotencyKey.isEmpty() || writingCount == 0
+                ? ByteString.EMPTY
+                : computeMarker(idempotencyKey, commands, digester);
+    }
+
+    private static ByteString encodeCommand(Digest digest, RequestView request) {
+        ProtoWriter command = new ProtoWriter();
+        command.writeFixed64(Request.DIGEST_HIGH_FIELD_NUMBER, digest.high());
+        command.writeFixed64(Request.DIGEST_LOW_FIELD_NUMBER, digest.low());
+        command.writeBytes(Request.TRANSACTION_FIELD_NUMBER, request.getEncodedCommand());
+        return command.getSlice().toByteString();
+    }
+
+    private static ByteString computeMarker(ByteString idempotencyKey, List<ByteString> commands, Digester digester) {
+        ByteString sortedCommands = ByteString.copyFrom(commands.stream()
+                .sorted(ByteString.unsignedLexicographicalComparator())
+                .toList());
+        ByteString keyDigest = digester.computeKeyDigest(/* customerId= */ "", idempotencyKey);
+        return digester.computeCommandDigest(keyDigest.concat(sortedCommands).toByteArray());
     }
 
     /** Returns why a transaction cannot have {@code partCount} parts, or null. */

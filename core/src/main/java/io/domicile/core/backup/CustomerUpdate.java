@@ -88,7 +88,7 @@ final class CustomerUpdate {
     private void addChange(ChangeEvent change) {
         addVersions(change);
         lastChangeTime = change.getTime();
-        if (change.getMutationsList().stream().anyMatch(mutation -> !SystemKeys.isSystemKey(mutation.getKey()))) {
+        if (Versions.isWrite(change)) {
             mutations.add(Versions.encodeWrite(change, new Stamp(incarnation, change.getTime())));
         }
     }

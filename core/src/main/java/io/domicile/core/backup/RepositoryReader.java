@@ -119,7 +119,9 @@ final class RepositoryReader {
                 .setNextTime(selection.nextTime())
                 .setVersion(write == null ? chain.getVersion() : Versions.getCustomerVersion(write));
         if (query.getCountsLaterWrites()) {
-            customer.setLaterWriteCount(repository.countWritesAfter(digest, end, MAX_COUNTED_WRITES));
+            long writeCount = repository.countWritesAfter(digest, end, MAX_COUNTED_WRITES);
+            customer.setLaterWriteCount(
+                    writeCount > 0 ? writeCount : UnversionedResults.countAfter(store, digest, end));
         }
         return BackupPosition.newBuilder()
                 .setGeneration(header.storeGeneration())
@@ -193,6 +195,12 @@ final class RepositoryReader {
                 skippedCount = 0;
             }
             Stamp stamp = Versions.getStamp(version.getKey());
+            StoredRecord undecided =
+                    !hasSelected && end.isBefore(stamp) ? UnversionedResults.findUndecidedResult(version, end) : null;
+            if (undecided != null) {
+                hasSelected = true;
+                customer.addRecords(undecided);
+            }
             if (hasSelected || end.isBefore(stamp)) {
                 return ++skippedCount < MAX_SKIPPED_VERSIONS;
             }

@@ -70,6 +70,14 @@ final class Versions {
         return (version.getVersion() & 1) != 0;
     }
 
+    /** A part that only stores an idempotency key counts, and so does a restore that changes no record. */
+    static boolean isWrite(ChangeEvent change) {
+        return change.hasCommittedPart()
+                || change.getMutationsList().stream()
+                        .map(StoredRecord::getKey)
+                        .anyMatch(key -> !SystemKeys.isSystemKey(key) || key.equals(SystemKeys.RESTORES));
+    }
+
     static StoredRecord encodeWrite(ChangeEvent change, Stamp stamp) {
         StoredRecord.Builder write =
                 StoredRecord.newBuilder().setKey(createKey(WRITES, stamp)).setVersion(change.getVersion() << 1);

@@ -1,5 +1,6 @@
 package io.domicile.core.customer;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.RequestIdView;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class ResultKeys {
     private static final int PREFIX_BYTES = 2;
 
+    /** A marker is an idempotency key that no caller can guess. It sorts first, so a descending salvage reaches it last. */
+    private static final ByteString MARKER_PREFIX = SystemKeys.FIRST_RESULT.concat(ByteString.copyFrom(new byte[4]));
+
     private final byte[] bytes =
             new byte[PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(Limits.MAX_IDEMPOTENCY_KEY_BYTES)];
     private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
@@ -20,6 +24,23 @@ public final class ResultKeys {
 
     public static boolean isResultKey(Slice key) {
         return SystemKeys.isSystemKey(key) && key.getLength() > 1 && "irs".indexOf(key.getByte(1)) >= 0;
+    }
+
+    /** Returns whether {@code key} is that of the result of a caller's idempotency key. */
+    public static boolean isKeyedResult(Slice key) {
+        return isResultKey(key) && key.getByte(1) == 'i' && !isMarker(key);
+    }
+
+    public static boolean isMarker(Slice key) {
+        return key.getLength() == MARKER_PREFIX.size() + Limits.KEY_DIGEST_BYTES
+                && SystemKeys.isSystemKey(key)
+                && ByteBuffer.wrap(key.getArray(), key.getOffset(), MARKER_PREFIX.size())
+                        .equals(MARKER_PREFIX.asReadOnlyByteBuffer());
+    }
+
+    /** Returns the key of the record for {@code TransactionPart.marker}. */
+    public static Slice encodeMarker(ByteString marker) {
+        return Slice.copyOf(MARKER_PREFIX.concat(marker));
     }
 
     public Slice encodeRequestId(RequestIdView id) {

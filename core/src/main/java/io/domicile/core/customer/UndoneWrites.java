@@ -3,6 +3,7 @@ package io.domicile.core.customer;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.RestoreHistory;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The system record that says which versions of a customer its restores have undone. It travels with the customer. */
@@ -32,13 +33,23 @@ public final class UndoneWrites {
                 .build();
     }
 
+    /** Returns whether the last restore of {@code history} has returned to {@code restoredVersion}, and has {@code version}. */
+    public static boolean endsWithRestore(@Nullable StoredRecord history, long restoredVersion, long version) {
+        return history != null
+                && history.getVersion() == version
+                && decodeRestores(Slice.copyOf(history.getValue())).getLast().getRestoredVersion() == restoredVersion;
+    }
+
+    /** For a result without a version of its own, which was stored while the customer had {@code readVersion}. */
+    public static boolean mayBeUndone(Slice encodedHistory, long readVersion) {
+        return decodeRestores(encodedHistory).stream()
+                .anyMatch(restore -> restore.getRestoredVersion() <= readVersion && readVersion < restore.getVersion());
+    }
+
     /** A restore to a time before an earlier restore undoes that one too, so its undone writes count again. */
     public static boolean isUndone(Slice encodedHistory, long writeVersion) {
         long ancestorVersion = Long.MAX_VALUE;
-        for (RestoreHistory.Restore restore : encodedHistory
-                .parseMessage(RestoreHistory.parser())
-                .getRestoresList()
-                .reversed()) {
+        for (RestoreHistory.Restore restore : decodeRestores(encodedHistory).reversed()) {
             if (restore.getVersion() <= ancestorVersion) {
                 if (writeVersion > restore.getRestoredVersion()) {
                     return writeVersion < restore.getVersion();
@@ -47,5 +58,9 @@ public final class UndoneWrites {
             }
         }
         return false;
+    }
+
+    private static List<RestoreHistory.Restore> decodeRestores(Slice encodedHistory) {
+        return encodedHistory.parseMessage(RestoreHistory.parser()).getRestoresList();
     }
 }

@@ -31,6 +31,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
+import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.storage.RecordStore;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -99,15 +100,20 @@ final class Deduplicator {
             }
         }
         Slice idempotencyKey = request.getIdempotencyKey();
-        if (idempotencyKey.isEmpty() || !readKeyedResult(customer::readLatestRecord, idempotencyKey)) {
+        if (!usesKey(request) || !readKeyedResult(customer::readLatestRecord, idempotencyKey)) {
             return null;
         }
         Response.Builder answer = replayResult(record.getValue(), request);
         if (answer != null && answer.hasTransaction()) {
-            if (customer.readLatestRecord(restoresKey, record)
-                    && UndoneWrites.isUndone(
-                            record.getValue(), answer.getTransaction().getVersion())) {
-                return Failures.createUndone();
+            long writeVersion = record.getVersion();
+            boolean hasOwnVersion = request.hasMutation()
+                    || record.getValue().parseMessage(StoredResult.parser()).getHasOwnVersion();
+            if (customer.readLatestRecord(restoresKey, record)) {
+                if (hasOwnVersion && UndoneWrites.isUndone(record.getValue(), writeVersion)) {
+                    return Failures.createUndone();
+                } else if (!hasOwnVersion && UndoneWrites.mayBeUndone(record.getValue(), writeVersion - 1)) {
+                    return Failures.createPossiblyUndone();
+                }
             }
             readKeyedResult(customer::readLatestRecord, idempotencyKey);
         }
@@ -129,8 +135,11 @@ final class Deduplicator {
                     && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
                 reader.readRecord(keys.encodeRequestId(request.getRequestId()), record);
             }
-            if (!request.getIdempotencyKey().isEmpty() && readKeyedResult(reader, request.getIdempotencyKey())) {
+            if (usesKey(request) && readKeyedResult(reader, request.getIdempotencyKey())) {
                 reader.readRecord(restoresKey, record);
+            }
+            if (request.hasPart()) {
+                KeyMarkers.findMismatch(reader, request.getPart());
             }
         } finally {
             clear();
@@ -181,9 +190,15 @@ final class Deduplicator {
         return refusal;
     }
 
+    /** A transaction across customers of which no part writes ignores its idempotency key, like any read. */
+    static boolean usesKey(RequestView request) {
+        return !request.getIdempotencyKey().isEmpty()
+                && (!request.hasPart() || request.getPart().getPartCount() > 0);
+    }
+
     /** Returns whether a response uses up the idempotency key. Any other failure leaves it free, and so does a prepare. */
     static boolean isStoredUnderKey(RequestView request, @Nullable Failure failure) {
-        return !request.getIdempotencyKey().isEmpty()
+        return usesKey(request)
                 && !isEpochQuery(request)
                 && (failure == null
                         ? !request.hasPart()
@@ -227,17 +242,33 @@ final class Deduplicator {
         return record;
     }
 
-    /** Adds the mutation that uses up the key of a prepared part to its {@code intent}, with a relative expiry time. */
-    void addKeyedResult(RequestView request, Slice encodedResponse, ProtoWriter intent) {
+    /**
+     * Adds the mutation that uses up the key of a prepared part to its {@code intent}, with a relative expiry time.
+     *
+     * @param raisesVersion every node and backup agent counts the commit of a stored result as a write
+     */
+    void addKeyedResult(RequestView request, Slice encodedResponse, boolean raisesVersion, ProtoWriter intent) {
         resultWriter.writeBytes(
                 StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, getKeyedCommand(request)));
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
+        resultWriter.writeBool(StoredResult.HAS_OWN_VERSION_FIELD_NUMBER, raisesVersion && !request.hasMutation());
         record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
         record.getValue().wrap(resultWriter.getSlice());
         record.setMetadata(0, false, computeKeyRetentionMillis());
         record.writeTo(intent, Change.MUTATIONS_FIELD_NUMBER);
         clear();
+    }
+
+    /** Adds the marker of a part that is not prepared to the {@code change} with {@code header}. */
+    void addMarker(TransactionPart part, HeaderView header, ProtoWriter change) {
+        KeyMarkers.writeMarker(
+                part, header.getVersion() + 1, header.getWatermarkMillis() + computeKeyRetentionMillis(), change);
+    }
+
+    /** Adds the marker of a prepared part to its {@code intent}, with a relative expiry time. */
+    void addPreparedMarker(TransactionPart part, ProtoWriter intent) {
+        KeyMarkers.writeMarker(part, 0, computeKeyRetentionMillis(), intent);
     }
 
     private static boolean hasGet(RequestView request) {
@@ -273,7 +304,7 @@ final class Deduplicator {
         long idMillis = request.getRequestId().getCreatedAtMillis();
         return request.getAfterUnknownOutcome()
                 && !request.isRestoreWithoutId()
-                && request.getIdempotencyKey().isEmpty()
+                && !usesKey(request)
                 && idMillis <= header.getLatestRequestMillis()
                 && idMillis - header.getRequestOffsetMillis() + Limits.REQUEST_ID_RETENTION_MILLIS
                         <= header.getWatermarkMillis();

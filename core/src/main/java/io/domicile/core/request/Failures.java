@@ -37,6 +37,12 @@ final class Failures {
         return undone;
     }
 
+    static Response.Builder createPossiblyUndone() {
+        return create(
+                FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                "the write of this idempotency key has run, and a restore may have undone it; check the records");
+    }
+
     static Response.Builder createUnavailable(String detail) {
         return create(FailureCode.FAILURE_CODE_UNAVAILABLE, detail);
     }

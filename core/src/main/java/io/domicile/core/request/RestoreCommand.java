@@ -5,6 +5,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_DUPLI
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
@@ -14,6 +15,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
@@ -53,6 +55,8 @@ final class RestoreCommand {
                 : part.hasExpectedVersion() ? checkVersion(customer, part) : clearRecords(customer, part, change);
         if (refusal != null) {
             return refusal;
+        } else if (repeatsLastRestore(customer, part)) {
+            return placements.describe(customer.getPlacement());
         }
         Placement.Builder placement = Quarantine.clearMark(customer.getPlacement().toBuilder())
                 .setEpoch(customer.getPlacement().getEpoch() + 1);
@@ -130,6 +134,18 @@ final class RestoreCommand {
                         "the customer has been written since the preview; stop its writers, and repeat the command");
     }
 
+    /** Any other restore without operations still undoes idempotency keys. */
+    private static boolean repeatsLastRestore(OwnedCustomer customer, RestoreRecords part) {
+        return part.hasExpectedVersion()
+                && part.hasRestoredVersion()
+                && part.getOperationsCount() == 0
+                && !part.getHasMore()
+                && UndoneWrites.endsWithRestore(
+                        customer.getLatestRecord(SystemKeys.RESTORES),
+                        part.getRestoredVersion(),
+                        part.getExpectedVersion());
+    }
+
     private static @Nullable StoredRecord findRestores(OwnedCustomer customer, Change.Builder change) {
         return change.getClear()
                 ? change.getMutationsList().stream()
@@ -169,6 +185,12 @@ final class RestoreCommand {
 
         /** Returns whether the scan may continue. */
         boolean addRecord(StoredRecord record) {
+            if (ResultKeys.isMarker(Slice.copyOf(record.getKey()))
+                    && (keptBytes + record.getSerializedSize() > Limits.MAX_TRANSACTION_BYTES
+                            || scannedBytes + record.getSerializedSize() > MAX_SCANNED_RESULT_BYTES)) {
+                // Only markers follow, which must not displace results.
+                return false;
+            }
             if (record.getExpiresAtMillis() > watermarkMillis || record.getKey().equals(SystemKeys.HOLDS)) {
                 records.add(record);
                 keptBytes += record.getSerializedSize();

@@ -10,6 +10,7 @@ import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.transaction.PartExecutor;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
@@ -273,7 +274,8 @@ final class WriteExecutor {
             return;
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
-        Failure failure = parts.findFailure(customer, part);
+        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, part);
+        failure = failure != null ? failure : parts.findFailure(customer, part);
         failure = failure != null
                 ? failure
                 : evaluator.evaluate(customer, request, customer::readLatestRecord, version, response);
@@ -291,12 +293,19 @@ final class WriteExecutor {
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(mutations, Change.MUTATIONS_FIELD_NUMBER);
         }
-        if (!request.getIdempotencyKey().isEmpty()) {
-            deduplicator.addKeyedResult(request, response.getSlice(), mutations);
+        if (Deduplicator.usesKey(request)) {
+            deduplicator.addKeyedResult(
+                    request, response.getSlice(), localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL), mutations);
+        }
+        TransactionPart part = request.getPart();
+        if (part.hasPrepare()) {
+            deduplicator.addPreparedMarker(part, mutations);
+        } else {
+            deduplicator.addMarker(part, header, mutations);
         }
         response.writeFixed64(Response.PART_TIME_FIELD_NUMBER, header.getCommitTime());
         encodeHeaderAndResult(customer, request, null, response);
-        parts.finishChange(changeWriter, header, request.getPart());
+        parts.finishChange(changeWriter, header, part, request.hasMutation());
         mutations.clear();
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }
@@ -383,6 +392,9 @@ final class WriteExecutor {
                 failure.toBuilder().setFenced(true).build());
         header.copyFrom(customer.getNextHeader());
         encodeHeaderAndResult(customer, request, failure, response);
+        if (request.hasPart() && Deduplicator.isStoredUnderKey(request, failure)) {
+            deduplicator.addMarker(request.getPart(), header, changeWriter);
+        }
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }
 

@@ -21,17 +21,22 @@ final class ChangeEncoder {
         writeRecord(change, header, key, value, 0);
     }
 
-    /** Adds the last mutation of a committed part, and marks the change if it {@code hasUserMutations}. */
+    /**
+     * Adds the last mutation of a committed part, and marks the change if it {@code isWrite}.
+     *
+     * @param isKeyed the first part has an idempotency key, which a recovery must not separate from the part that writes
+     */
     void finishCommittedPart(
             ProtoWriter change,
             HeaderView header,
             CommittedPart part,
             List<Long> counterpartDigests,
-            boolean hasUserMutations) {
-        if (part.getPartCount() > 1) {
+            boolean isWrite,
+            boolean isKeyed) {
+        if (part.getPartCount() > 1 || isKeyed) {
             writeLink(change, header, part, counterpartDigests);
         }
-        if (hasUserMutations) {
+        if (isWrite) {
             change.writeMessage(Change.COMMITTED_PART_FIELD_NUMBER, part);
         }
     }

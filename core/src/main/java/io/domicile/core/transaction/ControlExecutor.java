@@ -1,6 +1,7 @@
 package io.domicile.core.transaction;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
@@ -173,6 +174,7 @@ public final class ControlExecutor {
     private void applyIntent(OwnedCustomer customer, Intent intent, long decisionTime) {
         long version = record.getVersion();
         long nextVersion = header.getVersion() + 1;
+        boolean isKeyed = false;
         for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
                 mutation != null;
                 mutation = intentCursor.readNextMutation()) {
@@ -182,9 +184,11 @@ public final class ControlExecutor {
             mutation.setMetadata(
                     version, mutation.isDeleted(), isRelative ? header.getWatermarkMillis() + expiry : expiry);
             mutation.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
-            if (!SystemKeys.isSystemKey(mutation.getKey())) {
+            // Restores and backups order an idempotency key by its version, even if its part only reads.
+            if (!SystemKeys.isSystemKey(mutation.getKey()) || ResultKeys.isKeyedResult(mutation.getKey())) {
                 header.setVersion(nextVersion);
             }
+            isKeyed |= ResultKeys.isMarker(mutation.getKey());
         }
         // If a recovery has raised the header's version, a delta would miss the mutations. None spans version 0.
         record.getKey().wrap(intentKey);
@@ -197,7 +201,12 @@ public final class ControlExecutor {
                 .setDecisionTime(decisionTime)
                 .build();
         encoder.finishCommittedPart(
-                mutationWriter, header, part, listCounterparts(customer, intent), header.getVersion() == nextVersion);
+                mutationWriter,
+                header,
+                part,
+                listCounterparts(customer, intent),
+                header.getVersion() == nextVersion,
+                isKeyed);
     }
 
     /** Returns the halves of the digests of the decider and of the other participants. */

@@ -102,7 +102,7 @@ public final class PartExecutor {
     }
 
     /** Ends {@code change}, which has {@code header}, with the contents of {@link #getMutationWriter}. */
-    public void finishChange(ProtoWriter change, HeaderView header, TransactionPart part) {
+    public void finishChange(ProtoWriter change, HeaderView header, TransactionPart part, boolean isWrite) {
         if (part.hasPrepare()) {
             encoder.writeSystemRecord(change, header, intentKey, intentWriter.getSlice());
             return;
@@ -123,7 +123,13 @@ public final class PartExecutor {
                 .setPartCount(part.getPartCount())
                 .setDecisionTime(header.getCommitTime())
                 .build();
-        encoder.finishCommittedPart(change, header, committed, participantDigests, intentWriter.getLength() > 0);
+        encoder.finishCommittedPart(
+                change,
+                header,
+                committed,
+                participantDigests,
+                isWrite,
+                !part.getMarker().isEmpty());
     }
 
     private static boolean isOlder(TransactionId id, TransactionId otherId) {

@@ -29,6 +29,7 @@ final class PartValidator {
                 && !request.isForCatalog()
                 && isValid(part.getId())
                 && part.getFingerprint().size() == fingerprintBytes
+                && (part.getMarker().isEmpty() || part.getMarker().size() == Limits.KEY_DIGEST_BYTES)
                 && Integer.compareUnsigned(part.getPartCount(), Limits.MAX_PARTS) <= 0
                 && switch (part.getStepCase()) {
                     case PREPARE -> isValid(part.getPrepare());
@@ -38,7 +39,7 @@ final class PartValidator {
                 };
         return isValid
                 ? null
-                : reportInvalid("field part has an invalid id, fingerprint or step " + part.getStepCase());
+                : reportInvalid("field part has an invalid id, fingerprint, marker or step " + part.getStepCase());
     }
 
     static @Nullable Failure validateControl(TransactionControl control) {

@@ -25,7 +25,8 @@ public final class PartCalls {
 
     /** Returns the requests to record for call {@code id}. Only the first of {@code parts} may have an idempotency key. */
     public static List<Request> markRequests(long id, List<Request> parts) {
-        String effect = parts.getFirst().getIdempotencyKey().isEmpty()
+        boolean ignoresKey = parts.stream().noneMatch(Requests::isWrite);
+        String effect = ignoresKey || parts.getFirst().getIdempotencyKey().isEmpty()
                 ? "call " + id
                 : UUID.nameUUIDFromBytes(RequestFrame.newBuilder()
                                 .addAllRequests(parts)
@@ -37,7 +38,8 @@ public final class PartCalls {
                 .setFingerprint(ByteString.copyFromUtf8(effect))
                 .build();
         return parts.stream()
-                .map(part -> part.toBuilder().setPart(mark).build())
+                .map(part -> ignoresKey ? part.toBuilder().clearIdempotencyKey() : part.toBuilder())
+                .map(part -> part.setPart(mark).build())
                 .toList();
     }
 

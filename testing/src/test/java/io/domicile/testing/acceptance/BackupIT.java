@@ -130,6 +130,26 @@ class BackupIT {
     }
 
     @Test
+    void undoesKeysOfCustomerWhoseRecordsAreUnchanged() throws IOException {
+        try (DomicileClient client = CLUSTER.openClient("eu-1")) {
+            BlockingClient app = client.asBlocking();
+            app.createCustomer("eu:clearing", "eu-1");
+            app.transact("eu:clearing", List.of(Operation.add("balance", 100)), RequestOptions.DEFAULT);
+            String time = createRestorePoint();
+            List<Operation> payout = List.of(Operation.add("balance", -40));
+            RequestOptions payoutKey = RequestOptions.withIdempotencyKey("payout");
+            app.transact("eu:clearing", payout, payoutKey);
+            app.transact("eu:clearing", List.of(Operation.add("balance", 40)), RequestOptions.DEFAULT);
+
+            JsonNode restored = CLUSTER.runForJson("backup", "restore", "eu:clearing", "--at", time, "--yes");
+
+            assertThat(restored.at("/customers/0/undone_write_count").asInt()).isEqualTo(2);
+            assertThatThrownBy(() -> app.transact("eu:clearing", payout, payoutKey))
+                    .hasMessageStartingWith("write_undone");
+        }
+    }
+
+    @Test
     void restoresAfterPreviewAndRefusesUndoneKey() throws IOException {
         try (DomicileClient client = CLUSTER.openClient("eu-1")) {
             BlockingClient app = client.asBlocking();

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A jurisdiction loses all its disks, and returns from its backup through {@code backup seed} and {@code region recover}. */
 class BackupSeedTest {
     private static final int TIMEOUT_MILLIS = 20_000;
-    private static final long RETENTION_SECONDS = 3_600;
 
     /** A test, and an edit of the product that it must notice. */
     enum Bug {
@@ -246,30 +245,21 @@ class BackupSeedTest {
     }
 
     private void runWithAgent(int jurisdiction, Runnable steps) {
-        Topology topology =
-                FeedConsumer.enableFeeds(ScaleSimulation.createTopology(nodesPerRegion, 2 * nodesPerRegion), 900);
-        Topology.Jurisdiction map = topology.jurisdictions().get(jurisdiction);
-        Topology.Backup backup = SimulatedBackupAgent.createBackup(map, RETENTION_SECONDS);
-        List<Topology.Jurisdiction> maps = topology.jurisdictions().stream()
-                .map(each -> each.equals(map) ? map.withBackups(List.of(backup)) : each)
-                .toList();
-        FaultScript.runWithoutCustomer(
-                new Topology(topology.clusterId(), topology.partitionCount(), topology.shardCount(), maps, List.of()),
-                ShardSettings.DEFAULT,
-                started -> {
-                    script = started;
-                    agent = new SimulatedBackupAgent(script.cluster, jurisdiction, backup);
-                    agent.start();
-                    script.initializeCustomer();
-                    steps.run();
-                });
+        Topology topology = SimulatedBackupAgent.addBackup(
+                ScaleSimulation.createTopology(nodesPerRegion, 2 * nodesPerRegion), jurisdiction);
+        Topology.Backup backup =
+                topology.jurisdictions().get(jurisdiction).backups().getFirst();
+        FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, started -> {
+            script = started;
+            agent = new SimulatedBackupAgent(script.cluster, jurisdiction, backup);
+            agent.start();
+            script.initializeCustomer();
+            steps.run();
+        });
     }
 
-    /** Returns a restore point that follows every earlier change. */
     private long awaitRestorePoint() {
-        long minTime = (script.getNode(agent.jurisdiction, 0).machine.clock.getWallMillis() + 500) * 1_000;
-        script.waitUntil(() -> agent.createReport().getRestorePoint() >= minTime);
-        return agent.createReport().getRestorePoint();
+        return agent.awaitRestorePoint(script);
     }
 
     private BackupCustomer readBackup(long time) {

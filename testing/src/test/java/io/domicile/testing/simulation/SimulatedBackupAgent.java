@@ -128,6 +128,23 @@ final class SimulatedBackupAgent {
         return customer.build();
     }
 
+    /** Returns {@code original} with feeds, and with an agent in {@code jurisdiction} that retains one hour. */
+    static Topology addBackup(Topology original, int jurisdiction) {
+        Topology topology = FeedConsumer.enableFeeds(original, 900);
+        Topology.Jurisdiction map = topology.jurisdictions().get(jurisdiction);
+        List<Topology.Jurisdiction> maps = topology.jurisdictions().stream()
+                .map(each -> each.equals(map) ? map.withBackups(List.of(createBackup(map, 3_600))) : each)
+                .toList();
+        return new Topology(topology.clusterId(), topology.partitionCount(), topology.shardCount(), maps, List.of());
+    }
+
+    /** Returns a restore point that follows every earlier change. */
+    long awaitRestorePoint(FaultScript script) {
+        long minTime = (script.getNode(jurisdiction, 0).machine.clock.getWallMillis() + 500) * 1_000;
+        script.waitUntil(() -> createReport().getRestorePoint() >= minTime);
+        return createReport().getRestorePoint();
+    }
+
     long countStoredRecords(Digest digest) {
         List<StoredRecord> records = new ArrayList<>();
         stores.forEach(store -> store.scanRecords(digest, ByteString.EMPTY, null, false, records::add));

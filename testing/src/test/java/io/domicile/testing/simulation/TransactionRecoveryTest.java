@@ -53,6 +53,22 @@ class TransactionRecoveryTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {PAYEE_HOME, PAYER_HOME})
+    void findsKeyOfReadingPartThatIsSeparatedFromItsWrite(int lostHome) {
+        runWithTwoHomes(transfers -> {
+            cutSurvivorFrom(transfers.script, lostHome);
+            transfers.transact(
+                    "credit",
+                    List.of(TransferScript.createRead(transfers.payer), TransferScript.createAdd(transfers.payee, 10)));
+            recoverFromSurvivor(transfers.script);
+
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .map(PartialTransaction::missingCustomers)
+                    .containsExactly(List.of((lostHome == PAYEE_HOME ? transfers.payee : transfers.payer).digest()));
+        });
+    }
+
     /** Only the payer's part survives, so only its link can name the second payee. */
     @Test
     void findsAllCustomersIfDeciderAndAnotherPartAreLost() {

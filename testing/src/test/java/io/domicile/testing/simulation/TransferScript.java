@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -50,7 +51,11 @@ final class TransferScript {
     }
 
     static void run(ShardSettings settings, Consumer<TransferScript> steps) {
-        runWithoutPayee(settings, transfers -> {
+        run(ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), settings, steps);
+    }
+
+    static void run(Topology topology, ShardSettings settings, Consumer<TransferScript> steps) {
+        runWithoutPayee(topology, settings, transfers -> {
             transfers.script.initializeCustomer();
             steps.accept(transfers);
         });
@@ -108,6 +113,25 @@ final class TransferScript {
 
     Outcome<TransactionResult> pay(long amount, String key) {
         return await(startPayment(coordinator, payer, payee, amount, key));
+    }
+
+    Outcome<TransactionResult> transact(String key, List<Request.Builder> parts) {
+        return await(startTransaction(key, parts));
+    }
+
+    CompletableFuture<Outcome<TransactionResult>> startTransaction(String key, List<Request.Builder> parts) {
+        List<Request> requests =
+                new ArrayList<>(parts.stream().map(Request.Builder::build).toList());
+        requests.addFirst(requests.removeFirst().toBuilder()
+                .setIdempotencyKey(ByteString.copyFromUtf8(key))
+                .build());
+        List<Customer> customers = requests.stream()
+                .flatMap(request -> script.cluster.monitor.customers.stream()
+                        .filter(customer -> customer.digest().equals(Requests.getDigest(request))))
+                .toList();
+        CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
+        coordinator.transactAcross(customers, requests, outcome::complete);
+        return outcome;
     }
 
     static CompletableFuture<Outcome<TransactionResult>> startPayment(

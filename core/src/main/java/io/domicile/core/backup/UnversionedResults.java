@@ -1,0 +1,84 @@
+package io.domicile.core.backup;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
+import io.domicile.storage.RecordStore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results that first parts without a mutation have stored below feature level 2. They may have neither a version of their
+ * own nor an entry under {@link Versions#WRITES}, so a repository has the time of their resolve, but not that of their decision.
+ */
+final class UnversionedResults {
+    /** Only an outage delays a resolve for longer. */
+    private static final long MAX_RESOLVE_DELAY_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private static final long MAX_SCANNED_BYTES = 32 << 20;
+
+    private static final ByteString UNKNOWN_RESPONSE = Response.newBuilder()
+            .setFailure(
+                    Requests.createFailure(
+                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                            "the backup does not say whether its state includes the write of this idempotency key; check the records"))
+            .build()
+            .toByteString();
+
+    private UnversionedResults() {}
+
+    /** Counts those after {@code cut}, in a bounded scan. */
+    static long countAfter(RecordStore store, Digest digest, Stamp cut) {
+        long[] count = {0};
+        store.scanSlice(
+                digest, Versions.FIRST_RECORD.concat(SystemKeys.FIRST_RESULT), 0, MAX_SCANNED_BYTES, version -> {
+                    if (version.getKey().compareBytes(Slice.copyOf(Versions.END)) >= 0) {
+                        return false;
+                    }
+                    count[0] +=
+                            cut.isBefore(Versions.getStamp(version.getKey())) && decodeResult(version) != null ? 1 : 0;
+                    return true;
+                });
+        return count[0];
+    }
+
+    /**
+     * If {@code version}, which follows {@code cut}, is such a result and may have been decided by then, returns the record that
+     * answers its key with {@code outcome_unknown}.
+     */
+    static @Nullable StoredRecord findUndecidedResult(RecordView version, Stamp cut) {
+        Stamp lastResolve = new Stamp(cut.incarnation(), cut.time() + MAX_RESOLVE_DELAY_MICROS);
+        StoredResult result = lastResolve.isBefore(Versions.getStamp(version.getKey())) ? null : decodeResult(version);
+        return result == null
+                ? null
+                : Versions.decodeMutation(version).toBuilder()
+                        .setValue(result.toBuilder()
+                                .setResponse(UNKNOWN_RESPONSE)
+                                .build()
+                                .toByteString())
+                        .build();
+    }
+
+    private static @Nullable StoredResult decodeResult(RecordView version) {
+        if (version.getKey().getByte(1) != SystemKeys.FIRST.byteAt(0) || Versions.isDeletion(version)) {
+            return null;
+        }
+        StoredRecord record = Versions.decodeMutation(version);
+        if (!ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))) {
+            return null;
+        }
+        StoredResult result = version.getValue().parseMessage(StoredResult.parser());
+        Response response = Slice.copyOf(result.getResponse()).parseMessage(Response.parser());
+        boolean onlyReads =
+                response.hasTransaction() && response.getTransaction().getVersion() < record.getVersion();
+        return onlyReads && !result.getHasOwnVersion() ? result : null;
+    }
+}

@@ -1,0 +1,56 @@
+package io.domicile.core.request;
+
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.request.TransactionEvaluator.RecordReader;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.StoredResult;
+import io.domicile.protocol.wire.TransactionPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects the repeat of a keyed transaction with another first part, whose customer does not have the idempotency key. Every
+ * part stores a <em>marker</em> under {@link TransactionPart#getMarker}. It has the format of a stored result, with the
+ * part's fingerprint, which is empty except in the first part.
+ */
+final class KeyMarkers {
+    private static final Failure REORDERED = Failures.create(
+                    FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
+                    "the idempotency key was already used with the same parts in another order")
+            .getFailure();
+
+    private KeyMarkers() {}
+
+    /** Returns the failure of {@code part} if its transaction has already run in another order, or null. */
+    static @Nullable Failure findMismatch(RecordReader reader, TransactionPart part) {
+        RecordView marker = new RecordView();
+        return !part.getMarker().isEmpty()
+                        && reader.readRecord(ResultKeys.encodeMarker(part.getMarker()), marker)
+                        && !marker.getValue().hasSameBytes(encodeValue(part))
+                ? REORDERED
+                : null;
+    }
+
+    /** Adds the marker of {@code part}, if it has one, to {@code mutations}. */
+    static void writeMarker(TransactionPart part, long version, long expiresAtMillis, ProtoWriter mutations) {
+        if (!part.getMarker().isEmpty()) {
+            RecordView marker = new RecordView();
+            marker.getKey().wrap(ResultKeys.encodeMarker(part.getMarker()));
+            marker.getValue().wrap(encodeValue(part));
+            marker.setMetadata(version, false, expiresAtMillis);
+            marker.writeTo(mutations, Change.MUTATIONS_FIELD_NUMBER);
+        }
+    }
+
+    private static Slice encodeValue(TransactionPart part) {
+        return new Slice()
+                .wrap(StoredResult.newBuilder()
+                        .setFingerprint(part.getFingerprint())
+                        .build()
+                        .toByteArray());
+    }
+}

@@ -1,0 +1,203 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.TransferScript.createAdd;
+import static io.domicile.testing.simulation.TransferScript.createRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.TransactionResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores and seeds keep the idempotency key of a payment together with its effect, although the first part only reads. */
+class RestoredKeyTest {
+    private static final int PREVIOUS_LEVEL = FeatureSet.RELEASE_0_5_LEVEL - 1;
+
+    /** Runs the tests on results without a version of their own. A failed assertion propagates. */
+    static final class UnversionedRunner implements LongFunction<String> {
+        @Override
+        public String apply(long unused) {
+            new RestoredKeyTest().restoreUnversionedResult();
+            new RestoredKeyTest().seedUnversionedResult();
+            return "";
+        }
+    }
+
+    private TransferScript transfers;
+    private FaultScript script;
+    private SimulatedBackupAgent agent;
+    private Customer guardian;
+
+    /** The abort of the declined payment raises the guardian's version without a write. */
+    @Test
+    void replaysPaymentFromBeforeTheRestoredTime() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            assertThat(pay("declined", 1_000).failure()).isNotNull();
+            pay("kept", 10);
+            long time = awaitRestorePoint();
+            transfers.call(EU, guardian, createAdd(guardian, 0));
+
+            restoreGuardian(time);
+
+            assertThat(pay("kept", 10)).matches(RestoredKeyTest::isReplay);
+        });
+    }
+
+    @Test
+    void refusesPaymentFromAfterTheRestoredTime() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            long time = awaitRestorePoint();
+            pay("undone", 10);
+            long timeAfterPayment = awaitRestorePoint();
+            assertThat(readGuardian(time).getLaterWriteCount()).isOne();
+
+            restoreGuardian(time);
+            assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUndone);
+
+            long version = transfers.getHeader(guardian).getVersion();
+            restoreGuardian(time);
+            assertThat(transfers.getHeader(guardian).getVersion()).isEqualTo(version);
+
+            restoreGuardian(awaitRestorePoint());
+            assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUndone);
+
+            restoreGuardian(timeAfterPayment);
+            assertThat(pay("undone", 10)).matches(RestoredKeyTest::isReplay);
+        });
+    }
+
+    @Test
+    void seedsKeyOfPaymentThatWasDecidedAtTheCut() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            seedAtDecisionOfPayment();
+
+            assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isReplay);
+            transfers.assertPaid(10);
+        });
+    }
+
+    /** With this edit and below level 2, the nodes store what release 0.4.0 did. */
+    @Test
+    void reportsUnknownOutcomeForResultsOfPreviousRelease(@TempDir Path workDirectory)
+            throws IOException, ReflectiveOperationException {
+        PlantedBug.Edit edit = new PlantedBug.Edit(
+                "core.transaction.ControlExecutor", "ResultKeys.isKeyedResult(mutation.getKey())", "false");
+
+        assertThat(MutatedProduct.createRunner(UnversionedRunner.class, List.of(edit), workDirectory)
+                        .apply(0))
+                .isEmpty();
+    }
+
+    private void restoreUnversionedResult() {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            pay("kept", 10);
+            transfers.call(EU, guardian, createAdd(guardian, 0));
+            long time = awaitRestorePoint();
+            pay("undone", 10);
+            awaitRestorePoint();
+            assertThat(readGuardian(time).getLaterWriteCount()).isOne();
+
+            restoreGuardian(time);
+
+            assertThat(pay("kept", 10)).matches(RestoredKeyTest::isReplay);
+            assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUnknown);
+        });
+    }
+
+    private void seedUnversionedResult() {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            seedAtDecisionOfPayment();
+
+            assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUnknown);
+            transfers.assertPaid(10);
+        });
+    }
+
+    private void seedAtDecisionOfPayment() {
+        awaitRestorePoint();
+        AppliedHistory history = script.cluster.monitor.recordHistory(EU);
+        pay("pay-1", 10);
+        awaitRestorePoint();
+        long decisionTime = history.getStates(transfers.payee.digest()).values().stream()
+                .mapToLong(state -> state.part().getDecisionTime())
+                .max()
+                .orElseThrow();
+
+        List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+        nodes.forEach(node -> node.holdDown(true));
+        Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+        nodes.forEach(node -> node.replaceDevice(true));
+        assertThat(nodes).allMatch(node -> SimulatedSeeder.seedNode(script, node, agent, decisionTime, 60_000));
+        nodes.forEach(SimulatedNode::release);
+        script.recoverJurisdiction(EU, endLoss);
+    }
+
+    private Outcome<TransactionResult> pay(String key, long amount) {
+        return transfers.transact(
+                key,
+                List.of(createRead(guardian), createAdd(transfers.payer, -amount), createAdd(transfers.payee, amount)));
+    }
+
+    /** The guardian's records are the same at all times. */
+    private void restoreGuardian(long time) {
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder()
+                .setCustomerId(guardian.id())
+                .setRestoredVersion(readGuardian(time).getVersion())
+                .setExpectedVersion(transfers.getHeader(guardian).getVersion());
+        assertThat(script.await(script.startUnrecordedCall(guardian.createRequest()
+                                .setRestoreRecords(restore)
+                                .build()))
+                        .getFailure()
+                        .getDetail())
+                .isEmpty();
+    }
+
+    private BackupCustomer readGuardian(long time) {
+        return agent.readCustomer(guardian.digest(), time);
+    }
+
+    private long awaitRestorePoint() {
+        return agent.awaitRestorePoint(script);
+    }
+
+    private void runWithAgent(int featureLevel, Runnable steps) {
+        Topology topology = SimulatedBackupAgent.addBackup(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, featureLevel), EU);
+        TransferScript.run(topology, ShardSettings.DEFAULT, started -> {
+            transfers = started;
+            script = started.script;
+            guardian = script.neighbors.getFirst();
+            transfers.call(EU, guardian, createAdd(guardian, 1));
+            agent = new SimulatedBackupAgent(
+                    script.cluster,
+                    EU,
+                    topology.jurisdictions().get(EU).backups().getFirst());
+            agent.start();
+            awaitRestorePoint();
+            steps.run();
+        });
+    }
+
+    private static boolean isReplay(Outcome<TransactionResult> outcome) {
+        return outcome.failure() == null && outcome.results().size() == 1;
+    }
+
+    private static boolean isUndone(Outcome<TransactionResult> outcome) {
+        return outcome.failure() != null && outcome.failure().getWriteUndone();
+    }
+
+    private static boolean isUnknown(Outcome<TransactionResult> outcome) {
+        return outcome.failure() != null && outcome.failure().getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
+    }
+}

@@ -1,0 +1,108 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.TransferScript.createAdd;
+import static io.domicile.testing.simulation.TransferScript.createRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.TransactionResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The repeat of a transaction across customers with its idempotency key. */
+class TransactionKeyTest {
+    /** After a payment of the whole balance, the payer's condition would fail. */
+    @ParameterizedTest
+    @ValueSource(longs = {10, TransferScript.INITIAL_BALANCE})
+    void refusesRepeatWithAnotherFirstPart(long amount) {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts =
+                    List.of(createAdd(transfers.payee, amount), createAdd(transfers.payer, -amount));
+            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+
+            assertMismatch(transfers.transact("pay-1", parts.reversed()));
+            assertMismatch(transfers.transact("\"pay-1\"", parts.reversed()));
+            assertThat(transfers.transact("pay-1", parts).results()).hasSize(1);
+            transfers.assertPaid(amount);
+        });
+    }
+
+    @Test
+    void refusesReorderedRepeatOfDeclinedPayment() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payee, -10), createAdd(transfers.payer, 10));
+            assertThat(transfers.transact("refund", parts).failure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            transfers.pay(10, "");
+
+            assertMismatch(transfers.transact("refund", parts.reversed()));
+            transfers.assertPaid(10);
+        });
+    }
+
+    @Test
+    void commitsOneOfTwoConcurrentOrders() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
+            List<CompletableFuture<Outcome<TransactionResult>>> outcomes = List.of(
+                    transfers.startTransaction("pay-1", parts), transfers.startTransaction("pay-1", parts.reversed()));
+
+            assertThat(outcomes)
+                    .filteredOn(outcome -> transfers.await(outcome).failure() == null)
+                    .hasSize(1);
+            transfers.assertPaid(10);
+        });
+    }
+
+    @Test
+    void keepsKeysOfDifferentFirstCustomersApart() {
+        TransferScript.run(transfers -> {
+            transfers.pay(30, "pay-1");
+
+            assertThat(transfers
+                            .transact("pay-1", List.of(createAdd(transfers.payee, -30), createAdd(transfers.payer, 30)))
+                            .results())
+                    .hasSize(2);
+            transfers.assertPaid(0);
+        });
+    }
+
+    @Test
+    void ignoresKeyOfRead() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createRead(transfers.payer), createRead(transfers.payee));
+            transfers.transact("key", parts);
+            assertThat(transfers.pay(10, "key").failure()).isNull();
+
+            assertThat(transfers.transact("key", parts).results())
+                    .map(result -> result.getResults(0).getValue().toStringUtf8())
+                    .containsExactly("90", "10");
+        });
+    }
+
+    @Test
+    void preparesNoPartOfRepeat() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(
+                    createAdd(transfers.payer, -20),
+                    createAdd(transfers.script.neighbors.getFirst(), 10),
+                    createAdd(transfers.payee, 10));
+            transfers.transact("pay-1", parts);
+
+            assertThat(transfers.transact("pay-1", parts).results()).hasSize(1);
+            assertThat(transfers.script.sumCounters(EU, "intents_prepared")).isEqualTo(2);
+        });
+    }
+
+    private static void assertMismatch(Outcome<TransactionResult> outcome) {
+        assertThat(outcome.failure())
+                .isNotNull()
+                .matches(failure -> failure.getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH);
+    }
+}
