@@ -44,8 +44,7 @@ tombstone.
 ## Purges
 
 A purge raises the generation of a resident. Erasing on its request would remove the customer's only backup, for as long as the agent lags or its volume is
-full. So that request waits until the feed has brought the new header. The snapshot follows in the same page or in the next window, and the customer is in
-no backup between the two.
+full. The request first waited only for the new header from the feed, which [left the customer in no backup](bugs/purge-erases-only-backup.md) until its snapshot was complete.
 
 ## Measurements
 

@@ -10,5 +10,9 @@ result, found damage, the page left with the new position and without the events
 
 **Fix.** The window passes a change only once the page has its event.
 
+**Stored state.** Nothing in a repository shows the skipped changes. So after the last page that a node or an agent of release 0.4.0 has handled, the agent takes a new snapshot of each
+customer (`SnapshotRenewal`), in the pauses between its windows. It keeps the old history, and reports its times as unproven. That costs up to one more copy of the records until the
+retention has passed. A comparison would need no space, but cannot prove the earlier times either. `BackupHistoryTest.renewsSnapshotsAfterPreviousRelease` fails without the pass.
+
 **Tests.** `FeedTest.sendsChangesThatPrecedeDamagedJournalRecord` and `BackupTest.storesChangeWhoseResultIsDamagedOnOneReplica` fail without the fix. A first version of
 the former passed without it, so it now has four rounds: the simulated consumer discards some pages.

@@ -1,11 +1,13 @@
 # A needless snapshot leaves a short gap in a backup
 
-**Status.** Open.
+**Found by** the simulator.
 
 **Symptom.** In seed 12562 at `4cd744b1`, without any fault, a customer's history had a gap of 0.3 s just after the first backup. A read in it
 returned the next complete state and said so, so no answer was wrong.
 
 **Cause.** `CleaningPass` requests a repair for a resident without a complete snapshot, also while the feed is still delivering that snapshot.
-`PartitionFollower` runs the repair later without checking again. The second snapshot ends the intact chain, and is complete only after the writes that it spans.
+`PartitionFollower` ran the repair later without checking again. The second snapshot ends the intact chain, and is complete only after the writes that it spans.
 
-**Remedy.** Before a repair starts, drop the customers who are neither damaged nor lack a snapshot. The seed passes with that edit at its commit. It has had no other test.
+**Fix.** Before a repair starts, `RepairQueue` drops the customers who are neither damaged nor lack a snapshot.
+
+**Test.** `BackupHistoryTest.takesNoSecondSnapshotIfCleanerFindsTheFirstUnfinished` fails without the fix.

@@ -61,6 +61,7 @@ final class SeedCommand {
             long time =
                     requestedTime != null ? requestedTime : backup.fetchReport().getRestorePoint();
             requireTime(backup, seeder.getTopology(), time);
+            backup.warnIfUnproven(backup.fetchReport(), time, console::printProgress);
             ShardSeeder.Counts counts = copyCustomers(seeder, time, backup, console);
             new FirstStart(configFile).prepareDataDirectory(/* bootstrap= */ false, /* restored= */ true);
             Result result = new Result(

@@ -164,6 +164,15 @@ public final class BackupClient implements AutoCloseable {
                 + (report.getProblem().isEmpty() ? "" : ", and is stalled: " + report.getProblem());
     }
 
+    /** Passes {@code progress} a warning if the states at {@code time} may lack changes. */
+    public void warnIfUnproven(BackupReport report, long time, Consumer<String> progress) {
+        if (time <= report.getUnprovenTime()) {
+            progress.accept(
+                    "warning: backup agent %s has its states up to %s from release 0.4.0, which skipped changes if a node's records were damaged"
+                            .formatted(backup.name(), HybridTimes.formatTime(report.getUnprovenTime())));
+        }
+    }
+
     /** Makes every shard read all its files. */
     public List<BackupVerification> verifyRepository() {
         return callShards(

@@ -90,7 +90,9 @@ public final class StatusCommand implements Callable<Integer> {
                     Objects.toString(agent.earliestTime(), "-"),
                     Objects.toString(agent.restorePoint(), "-"),
                     (agent.storedBytes() >> 20) + " MiB",
-                    agent.state() + (agent.problem() == null ? "" : ": " + agent.problem()));
+                    agent.state()
+                            + (agent.unprovenTime() == null ? "" : ", unproven up to " + agent.unprovenTime())
+                            + (agent.problem() == null ? "" : ": " + agent.problem()));
         }
         return table;
     }

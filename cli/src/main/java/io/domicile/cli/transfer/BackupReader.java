@@ -9,6 +9,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
+import io.domicile.core.backup.BackupStates;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
@@ -116,7 +117,9 @@ final class BackupReader implements AutoCloseable {
         if (report.getRestorePoint() < neededTime) {
             console.printProgress("warning: " + backup.describeDelay(report) + ", so later writes are not counted");
         }
-        return new Agent(backup, time != null ? time : report.getRestorePoint());
+        Agent agent = new Agent(backup, time != null ? time : report.getRestorePoint());
+        backup.warnIfUnproven(report, agent.time, console::printProgress);
+        return agent;
     }
 
     private static void requireState(Agent agent, BackupCustomer customer) {
@@ -140,6 +143,10 @@ final class BackupReader implements AutoCloseable {
             throw CommandException.createInvalidArgument(
                     "%s lacks the customer's history between %s and %s; use one of these times"
                             .formatted(subject, stateTime, HybridTimes.formatTime(customer.getNextTime())));
+        } else if (BackupStates.mayLackWrites(customer)) {
+            throw CommandException.createInvalidArgument(
+                    "%s lacks the customer's writes after %s, which the nodes cannot send; use that time or an earlier one"
+                            .formatted(subject, stateTime));
         }
     }
 }

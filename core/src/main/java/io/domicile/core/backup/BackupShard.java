@@ -38,6 +38,7 @@ public final class BackupShard {
     private final Repository repository;
     private final ClusterAccess cluster;
     private final ErasurePoller erasures;
+    private final HistoryRewriter rewriter;
     private final CleaningPass cleaning;
     private final ForgottenCustomers forgottenCustomers;
     private final RepositoryVerifier verifier;
@@ -88,8 +89,18 @@ public final class BackupShard {
                 digest -> getFollower(digest).requestRepair(digest));
         forgottenCustomers = new ForgottenCustomers(repository, writtenState.getReconciledIncarnation());
         verifier = new RepositoryVerifier(store);
+        rewriter = new HistoryRewriter(repository, this::getDurableProgress, settings.pageBytes());
+        repository.setWriteObserver(rewriter);
         erasures = new ErasurePoller(
-                settings, clock, repository, cluster, signer, volume, this::createReport, this::forgetKeys);
+                settings,
+                clock,
+                repository,
+                cluster,
+                signer,
+                volume,
+                this::createReport,
+                this::forgetKeys,
+                rewriter::requestRewrite);
     }
 
     /** The host calls it about every 10 ms. */
@@ -107,9 +118,11 @@ public final class BackupShard {
         }
     }
 
-    /** Does a little cleaning, and returns whether more can follow at once. */
+    /** Does a little background work, and returns whether more can follow at once. */
     public boolean runBackgroundStep() {
-        return forgottenCustomers.runStep() || (acceptsChanges() && cleaning.runStep());
+        return forgottenCustomers.runStep()
+                || followers.values().stream().anyMatch(PartitionFollower::runBackgroundStep)
+                || (acceptsChanges() && (rewriter.runStep() || cleaning.runStep()));
     }
 
     /** Returns whether a node has said that the operator has retired this repository. The host then stops. */
@@ -120,16 +133,18 @@ public final class BackupShard {
     public BackupReport createReport() {
         long earliestTime = 0;
         long restorePoint = Long.MAX_VALUE;
+        long unprovenTime = 0;
         for (PartitionProgress progress : durableProgress.values()) {
             earliestTime = Math.max(earliestTime, progress.getEarliestTime());
             restorePoint = Math.min(restorePoint, progress.getRestorePoint());
+            unprovenTime = Math.max(unprovenTime, SnapshotRenewal.computeUnprovenTime(progress));
         }
         BackupReport.Builder report = BackupReport.newBuilder()
                 .setStoredBytes(store.getStoredBytes())
                 .setReconciledIncarnation(forgottenCustomers.getReconciledIncarnation())
                 .setProblem(findProblem());
         if (restorePoint > 0) {
-            report.setEarliestTime(earliestTime).setRestorePoint(restorePoint);
+            report.setEarliestTime(earliestTime).setRestorePoint(restorePoint).setUnprovenTime(unprovenTime);
         }
         return report.build();
     }

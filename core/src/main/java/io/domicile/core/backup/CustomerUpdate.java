@@ -6,6 +6,7 @@ import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.DigestHeader;
+import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -27,6 +28,7 @@ final class CustomerUpdate {
     private StoredHeader header;
     private @Nullable List<BackupChain> chains;
     private long lastChangeTime;
+    private long lastWriteTime;
 
     private CustomerUpdate(Repository repository, Digest digest, PartitionProgress progress) {
         this.repository = repository;
@@ -89,6 +91,7 @@ final class CustomerUpdate {
         addVersions(change);
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
+            lastWriteTime = change.getTime();
             mutations.add(Versions.encodeWrite(change, new Stamp(incarnation, change.getTime())));
         }
     }
@@ -140,14 +143,25 @@ final class CustomerUpdate {
                 && list.getLast().hasCompleteTime()
                 && !list.getLast().hasEndTime()) {
             BackupChain chain = ChainSelector.boundChain(list.removeLast(), progress);
-            long endTime = chain.getIncarnation() == incarnation ? lastChangeTime : 0;
-            StoredRecord write = isErased() ? null : repository.findLastWrite(digest, chain, Long.MAX_VALUE);
-            endTime = Math.max(
-                    endTime, write == null ? 0 : Versions.getStamp(write).time());
+            boolean isCurrent = chain.getIncarnation() == incarnation;
+            long endTime = Math.max(chain.getEndTime(), isCurrent ? computeReadTime() : 0);
+            StoredRecord write = repository.findLastWrite(digest, chain, endTime);
+            long writeTime = Math.max(
+                    isCurrent ? lastWriteTime : 0,
+                    write == null ? 0 : Versions.getStamp(write).time());
+            // The customer's next part is prepared after its last write, so every cut up to that write is whole.
             list.add(chain.toBuilder()
-                    .setEndTime(Math.max(endTime, chain.getEndTime()))
+                    .setEndTime(endTime)
+                    .setResolvedTime(Math.max(chain.getResolvedTime(), writeTime))
                     .build());
         }
+    }
+
+    /** Returns the time up to which the open window has brought the customer's changes, or 0. */
+    private long computeReadTime() {
+        FeedWindow window = progress.getPosition().getWindow();
+        boolean continuesCustomer = new Digest(window.getDigestHigh(), window.getDigestLow()).equals(digest);
+        return Math.max(lastChangeTime, continuesCustomer ? window.getCustomerTime() : 0);
     }
 
     private void addVersions(ChangeEvent event) {

@@ -1,7 +1,6 @@
 package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Statements;
 import io.domicile.core.time.LocalClock;
@@ -57,6 +56,7 @@ final class ErasurePoller {
     private final Volume volume;
     private final Supplier<BackupReport> reportSource;
     private final Consumer<Digest> onTombstone;
+    private final Consumer<Digest> onPendingPurge;
     private final Map<Integer, NodeState> nodesById = new HashMap<>();
     private final Set<Job> openJobs = new HashSet<>();
     private final Map<Job, Runnable> deferredPurges = new LinkedHashMap<>();
@@ -72,7 +72,7 @@ final class ErasurePoller {
     private long nextRetryMillis;
     private boolean isRetired;
 
-    /** {@code onTombstone} drops whatever other objects retain of a customer. */
+    /** {@code onTombstone} drops whatever other objects retain of a customer. {@code onPendingPurge} repeats until the purge has erased the history. */
     ErasurePoller(
             AgentSettings settings,
             LocalClock clock,
@@ -81,7 +81,8 @@ final class ErasurePoller {
             BackgroundSigner signer,
             Volume volume,
             Supplier<BackupReport> reportSource,
-            Consumer<Digest> onTombstone) {
+            Consumer<Digest> onTombstone,
+            Consumer<Digest> onPendingPurge) {
         this.settings = settings;
         this.clock = clock;
         this.repository = repository;
@@ -90,6 +91,7 @@ final class ErasurePoller {
         this.volume = volume;
         this.reportSource = reportSource;
         this.onTombstone = onTombstone;
+        this.onPendingPurge = onPendingPurge;
     }
 
     boolean isRetired() {
@@ -148,28 +150,19 @@ final class ErasurePoller {
 
     private void startJob(int nodeId, int incarnation, BackupErasure request) {
         Job job = new Job(nodeId, CustomerUpdate.getDigest(request.getCustomer()), request.getAttempt());
-        if (openJobs.size() + deferredPurges.size() >= MAX_JOB_COUNT) {
+        CustomerHeader header = request.getCustomer().getHeader();
+        if (openJobs.size() + deferredPurges.size() >= MAX_JOB_COUNT
+                || !repository.tryWriteTombstone(job.digest, incarnation, header)) {
             return;
-        } else if (awaitsFeed(job, incarnation, request.getCustomer().getHeader())) {
+        }
+        Move move = Moves.find(header.getPlacement(), job.attempt);
+        if (move != null && repository.readHeader(job.digest).isPendingPurge(move)) {
+            onPendingPurge.accept(job.digest);
             deferredPurges.put(job, () -> startJob(nodeId, incarnation, request));
-        } else if (repository.tryWriteTombstone(
-                        job.digest, incarnation, request.getCustomer().getHeader())
-                && openJobs.add(job)) {
+        } else if (openJobs.add(job)) {
             onTombstone.accept(job.digest);
             unpurgedJobs.add(job);
         }
-    }
-
-    /** A customer's purge erases the only backup of a resident. So it waits for the feed, which also brings the next snapshot. */
-    private boolean awaitsFeed(Job job, int incarnation, CustomerHeader header) {
-        Move move = Moves.find(header.getPlacement(), job.attempt);
-        StoredHeader stored = repository.readHeader(job.digest);
-        return move != null
-                && move.getPurge()
-                && Customers.isResident(header)
-                && stored.mayHaveHistory()
-                && stored.incarnation() == incarnation
-                && stored.source().getGeneration() < header.getGeneration();
     }
 
     private void startPurge() {

@@ -1,5 +1,6 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.RecordStore;
 import java.util.List;
@@ -64,7 +65,9 @@ final class ForgottenCustomers {
     /** A customer who was created here and has never left exists nowhere else, so its history stays for the retention. */
     private void eraseIfForgotten(Digest digest) {
         StoredHeader header = repository.readHeader(digest);
-        if (header.incarnation() < passIncarnation && header.source().getGeneration() > 0 && header.mayHaveHistory()) {
+        if (header.incarnation() < passIncarnation
+                && Moves.getArrivalGeneration(header.source()) > 0
+                && header.mayHaveHistory()) {
             repository.writeCustomer(digest, header, header.eraseHistory(), List.of());
         }
     }

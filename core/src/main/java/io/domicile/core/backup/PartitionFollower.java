@@ -15,26 +15,30 @@ import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the feed of one partition into the repository, with one request at a time. Between two windows it repairs customers. */
+/** Reads the feed of one partition into the repository, with one request at a time. Between two windows it repairs customers, and continues a {@link SnapshotRenewal}. */
 final class PartitionFollower {
-    /** The cleaner finds any further ones. */
-    private static final int MAX_REPAIR_COUNT = 256;
-
     private final AgentSettings settings;
     private final LocalClock clock;
     private final Repository repository;
     private final Digest first;
-    private final Digest last;
-    private final TreeSet<Digest> repairDigests = new TreeSet<>();
+    private final RepairQueue repairs;
 
     /** Its window can have a key. */
     private PartitionProgress progress;
 
-    private @Nullable FeedWindow repairWindow;
+    /** Reads snapshots as of the partition's position, from which the feed continues. It can have a key. */
+    private @Nullable FeedWindow snapshotWindow;
+
+    /** The {@link #snapshotWindow} is for all customers from its digest on. A repair needs only the first. */
+    private boolean isRenewing;
+
+    /** The renewal may use the time until the next window. */
+    private boolean isRenewalDue;
+
+    private boolean hasRequestedSnapshots;
     private boolean knowsIncarnation;
     private long dueMillis;
     private String problem = "";
@@ -49,16 +53,20 @@ final class PartitionFollower {
         this.clock = clock;
         this.repository = repository;
         first = topology.getFirstDigest(start.getPartition());
-        last = topology.getLastDigest(start.getPartition());
-        repairDigests.addAll(Digest.joinHalves(start.getRepairDigestsList()));
+        repairs = new RepairQueue(repository, first, topology.getLastDigest(start.getPartition()));
+        Digest.joinHalves(start.getRepairDigestsList()).forEach(repairs::requestRepair);
         progress = start.toBuilder().clearRepairDigests().build();
+        if (SnapshotRenewal.isUnchecked(start)) {
+            progress = SnapshotRenewal.continueAt(progress, first);
+        }
     }
 
     /** Returns the state from which a restart can continue once all earlier changes of the repository are durable. */
     PartitionProgress exportProgress() {
         return progress.toBuilder()
                 .setPosition(removeKey(progress.getPosition()))
-                .addAllRepairDigests(Digest.splitHalves(repairDigests))
+                .addAllRepairDigests(Digest.splitHalves(repairs.getDigests()))
+                .setCheckedTime(SnapshotRenewal.computeCheckedTime(progress))
                 .build();
     }
 
@@ -68,13 +76,16 @@ final class PartitionFollower {
     }
 
     boolean isDue() {
-        return clock.getNowMillis() >= dueMillis;
+        return isRenewalDue || clock.getNowMillis() >= dueMillis;
     }
 
     void requestRepair(Digest digest) {
-        if (repairDigests.size() < MAX_REPAIR_COUNT) {
-            repairDigests.add(digest);
-        }
+        repairs.requestRepair(digest);
+    }
+
+    /** Returns whether it has done a step. */
+    boolean runBackgroundStep() {
+        return repairs.scanHeaders(progress.getPosition().getIncarnation());
     }
 
     /** Makes an unfinished snapshot of the customer start again, which needs no key. */
@@ -84,28 +95,25 @@ final class PartitionFollower {
                     .setPosition(removeKey(progress.getPosition()))
                     .build();
         }
-        if (repairWindow != null && getDigest(repairWindow).equals(digest)) {
-            repairWindow = null;
+        if (snapshotWindow != null && getDigest(snapshotWindow).equals(digest)) {
+            snapshotWindow = null;
         }
     }
 
     /** The caller passes the response to {@link #receiveResponse} before it asks for another request. */
     Request createRequest() {
         ReadChanges position = progress.getPosition();
+        if (snapshotWindow == null && !position.hasWindow() && position.getFromTime() != 0) {
+            openSnapshotWindow();
+        }
+        hasRequestedSnapshots = snapshotWindow != null;
         if (!knowsIncarnation) {
             position = ReadChanges.newBuilder().setOpensFeed(true).build();
-        } else if (isRepairing()) {
-            // A snapshot as of the partition's position, from which the feed continues.
-            Digest digest = repairDigests.first();
-            repairWindow = repairWindow != null
-                    ? repairWindow
-                    : FeedWindow.newBuilder()
-                            .setEndTime(position.getFromTime())
-                            .setDigestHigh(digest.high())
-                            .setDigestLow(digest.low())
-                            .build();
-            position =
-                    position.toBuilder().clearFromTime().setWindow(repairWindow).build();
+        } else if (snapshotWindow != null) {
+            position = position.toBuilder()
+                    .clearFromTime()
+                    .setWindow(snapshotWindow)
+                    .build();
         }
         Digest digest = position.hasWindow() ? getDigest(position.getWindow()) : first;
         return Request.newBuilder()
@@ -122,27 +130,51 @@ final class PartitionFollower {
             receiveFailure(response.getFailure().getCode());
         } else if (!knowsIncarnation) {
             receiveIncarnation(response.getIncarnation());
-        } else if (repairWindow != null) {
-            receiveRepairPage(getDigest(repairWindow), response.getChangePage());
-        } else if (!isRepairing()) {
+        } else if (response.getChangePage().getHeadersList().stream().anyMatch(this::isOutdated)) {
+            // The events cannot be stored, so the position must not pass them.
+            problem = "a replica has sent a customer from before its last move, purge or recovery";
+            delayRequest();
+        } else if (!hasRequestedSnapshots) {
             receivePage(response.getChangePage());
+        } else if (snapshotWindow != null && isRenewing) {
+            receiveRenewalPage(response.getChangePage());
+        } else if (snapshotWindow != null) {
+            receiveRepairPage(getDigest(snapshotWindow), response.getChangePage());
         }
     }
 
-    private boolean isRepairing() {
-        return !repairDigests.isEmpty()
-                && !progress.getPosition().hasWindow()
-                && progress.getPosition().getFromTime() != 0;
+    private void openSnapshotWindow() {
+        Digest repairDigest = repairs.findNextDigest();
+        isRenewing = repairDigest == null && isRenewalDue;
+        Digest digest = isRenewing ? CustomerUpdate.getDigest(progress.getRenewalPosition()) : repairDigest;
+        if (digest != null) {
+            snapshotWindow = FeedWindow.newBuilder()
+                    .setEndTime(progress.getPosition().getFromTime())
+                    .setDigestHigh(digest.high())
+                    .setDigestLow(digest.low())
+                    .build();
+        }
+    }
+
+    /** Returns whether the repository keeps the customer, and has a generation that the replica had not reached. */
+    private boolean isOutdated(DigestHeader customer) {
+        StoredHeader stored = repository.readHeader(CustomerUpdate.getDigest(customer));
+        return stored.mayHaveHistory() && stored.fences(progress.getPosition().getIncarnation(), customer.getHeader());
+    }
+
+    private void delayRequest() {
+        dueMillis = clock.getNowMillis() + settings.windowMillis();
+        isRenewalDue = false;
     }
 
     private void receiveFailure(FailureCode code) {
-        dueMillis = clock.getNowMillis() + settings.windowMillis();
+        delayRequest();
         if (code == FailureCode.FAILURE_CODE_CONDITION_FAILED) {
             knowsIncarnation = false;
         } else if (code != FailureCode.FAILURE_CODE_UNAVAILABLE && code != FailureCode.FAILURE_CODE_OVERLOADED) {
             // A key is sent only while its customer is resident.
             forgetKey(getDigest(progress.getPosition().getWindow()));
-            repairWindow = null;
+            snapshotWindow = null;
         }
     }
 
@@ -162,26 +194,48 @@ final class PartitionFollower {
                     .clearResolvedTime()
                     .clearCompleteTime()
                     .build();
-            repairDigests.clear();
-            repairWindow = null;
+            repairs.clearDigests();
+            snapshotWindow = null;
         } else if (!knowsIncarnation) {
             problem = "the nodes are in an earlier incarnation than the repository, " + position.getIncarnation();
-            dueMillis = clock.getNowMillis() + settings.windowMillis();
+            delayRequest();
         }
     }
 
     private void receiveRepairPage(Digest digest, ChangePage page) {
         storeCustomers(page, digest);
         if (page.getEndsWindow() || !getDigest(page.getWindow()).equals(digest)) {
-            repairDigests.remove(digest);
-            repairWindow = null;
+            repairs.finishRepair(digest);
+            snapshotWindow = null;
             clearIfDamaged(digest);
             if (Digest.joinHalves(page.getWindow().getPostponedDigestsList()).contains(digest)) {
                 addPostponedDigest(digest);
             }
         } else {
-            repairWindow = page.getWindow();
+            snapshotWindow = page.getWindow();
         }
+    }
+
+    private void receiveRenewalPage(ChangePage page) {
+        storeCustomers(page, null);
+        FeedWindow window = page.getWindow();
+        Digest.joinHalves(window.getPostponedDigestsList()).forEach(this::addPostponedDigest);
+        progress = progress.toBuilder()
+                .setCompleteTime(Math.max(progress.getCompleteTime(), window.getNextMinEndTime()))
+                .build();
+        isRenewalDue = !page.getEndsWindow() && clock.getNowMillis() < dueMillis;
+        snapshotWindow = isRenewalDue ? window : null;
+        Digest next = getDigest(window);
+        if (!isRenewalDue && !window.getSnapshot().getNextKey().isEmpty()) {
+            // The next window must wait for the rest of this snapshot, but for no further one.
+            repairs.requestRepair(next);
+            snapshotWindow = window;
+            isRenewing = false;
+            next = next.getSuccessor();
+        }
+        progress = page.getEndsWindow()
+                ? SnapshotRenewal.finishRenewal(progress)
+                : SnapshotRenewal.continueAt(progress, next);
     }
 
     private void addPostponedDigest(Digest digest) {
@@ -204,8 +258,12 @@ final class PartitionFollower {
 
     private void receivePage(ChangePage page) {
         storeCustomers(page, null);
+        if (!page.getHasEveryChange() && progress.getPosition().getFromTime() != 0) {
+            progress = SnapshotRenewal.continueAt(progress, first);
+        }
         if (page.getEndsWindow()) {
-            finishWindow(page.getWindow());
+            boolean hasAdvanced = finishWindow(page.getWindow());
+            isRenewalDue = hasAdvanced && progress.hasRenewalPosition() && page.getHasEveryChange();
         } else {
             progress = progress.toBuilder()
                     .setPosition(progress.getPosition().toBuilder().setWindow(page.getWindow()))
@@ -240,11 +298,9 @@ final class PartitionFollower {
         progress = progress.toBuilder().setCompleteTime(completeTime).build();
     }
 
-    private void finishWindow(FeedWindow window) {
-        repository
-                .getStore()
-                .listDamagedCustomers(first, last, MAX_REPAIR_COUNT)
-                .forEach(this::requestRepair);
+    /** Returns whether it has advanced the restore point. */
+    private boolean finishWindow(FeedWindow window) {
+        repairs.addDamagedCustomers();
         long endTime = window.getEndTime();
         PartitionProgress.Builder next = progress.toBuilder()
                 .setResolvedTime(Math.max(progress.getResolvedTime(), window.getResolvedTime()))
@@ -259,12 +315,14 @@ final class PartitionFollower {
             next.setEarliestTime(Math.max(endTime, next.getCompleteTime()));
         }
         // Otherwise a short window follows at once, in which few snapshots start.
-        if (repairDigests.isEmpty() && endTime >= next.getCompleteTime()) {
+        boolean isComplete = repairs.isFinished() && endTime >= next.getCompleteTime();
+        if (isComplete) {
             advanceRestorePoint(next);
             // After a long search of the index, the nodes must still have the next window in memory.
             dueMillis = clock.getNowMillis() + (window.getScansIndex() ? 0 : settings.windowMillis());
         }
         progress = next.build();
+        return isComplete;
     }
 
     /** Every snapshot so far is complete. Both times fall if a recovery has discarded a history whose clocks were ahead. */

@@ -23,7 +23,13 @@ final class Repository {
     private static final Digest STATE_DIGEST = Digest.MAX;
     private static final ByteString STATE_KEY = ByteString.copyFromUtf8("state");
 
+    /** Sees each {@link #writeCustomer} before the store does. */
+    interface WriteObserver {
+        void observeWrite(Digest digest, StoredHeader header, List<StoredRecord> mutations);
+    }
+
     private final RecordStore store;
+    private WriteObserver observer = (_, _, _) -> {};
     private long erasureCount;
 
     Repository(RecordStore store) {
@@ -32,6 +38,10 @@ final class Repository {
 
     RecordStore getStore() {
         return store;
+    }
+
+    void setWriteObserver(WriteObserver observer) {
+        this.observer = observer;
     }
 
     /** Counts the erased histories, whose bytes the next purge overwrites. */
@@ -71,8 +81,16 @@ final class Repository {
         boolean erases = next.storeGeneration() != previous.storeGeneration();
         erasureCount += erases ? 1 : 0;
         if (!mutations.isEmpty() || !next.equals(previous)) {
+            observer.observeWrite(digest, next, mutations);
             store.apply(digest, next.encode(), erases, mutations);
         }
+    }
+
+    /** Atomically erases the history of {@code previous}, and installs {@code history}, which has the next store generation. */
+    void replaceHistory(StoredHeader previous, RecordStore.Import history) {
+        erasureCount++;
+        history.install(
+                previous.eraseHistory().withOpenChain(previous.hasOpenChain()).encode());
     }
 
     /** Stores a header that has no contents with it. Returns false if it is of an earlier incarnation. */

@@ -112,6 +112,7 @@ final class RepositoryReader {
             return null;
         }
         BackupChain chain = selection.chain();
+        customer.setHeader(header.describeSource(chain));
         Stamp end = includeDecidedPart(digest, new Stamp(chain.getIncarnation(), selection.time()), chain);
         StoredRecord write = repository.findLastWrite(digest, chain, end.time());
         customer.setMatch(selection.match())

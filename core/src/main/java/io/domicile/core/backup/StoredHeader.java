@@ -3,8 +3,15 @@ package io.domicile.core.backup;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.PendingPurge;
 import io.domicile.protocol.wire.Placement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a repository knows about a customer besides its history.
@@ -14,24 +21,41 @@ import io.domicile.protocol.wire.Placement;
  * @param storeGeneration raised to erase the history. It is not that of {@code source}, which a recovery can lower, or raise for a
  *     lost customer whose only records are here.
  * @param hasOpenChain the last chain is complete, and has not ended
+ * @param pendingPurge null unless the history precedes a purge, and awaits the {@link HistoryRewriter}
  */
-record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration, boolean hasOpenChain) {
-    static final StoredHeader UNKNOWN = new StoredHeader(CustomerHeader.getDefaultInstance(), 0, 0, false);
+record StoredHeader(
+        CustomerHeader source,
+        int incarnation,
+        int storeGeneration,
+        boolean hasOpenChain,
+        @Nullable PendingPurge pendingPurge) {
+    static final StoredHeader UNKNOWN = new StoredHeader(CustomerHeader.getDefaultInstance(), 0, 0, false, null);
 
     private static final int INCARNATION_SHIFT = 33;
 
     /** The inverse of {@link #encode}. */
     static StoredHeader decode(CustomerHeader stored) {
         long fields = stored.getClockReading();
+        Placement placement = stored.getPlacement();
+        CustomerHeader.Builder source = stored.toBuilder()
+                .setGeneration((int) (fields >>> 1))
+                .clearClockReading()
+                .setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
+        if (placement.hasPendingPurge()) {
+            source.setGeneration(placement.getPendingPurge().getGeneration())
+                    .setPlacement(placement.toBuilder().clearPendingPurge());
+        }
         return new StoredHeader(
-                stored.toBuilder()
-                        .setGeneration((int) (fields >>> 1))
-                        .clearClockReading()
-                        .setHasUnfinishedMoves(Moves.hasUnfinishedMoves(stored.getPlacement()))
-                        .build(),
+                source.build(),
                 (int) (fields >>> INCARNATION_SHIFT),
                 stored.getGeneration(),
-                (fields & 1) != 0);
+                (fields & 1) != 0,
+                placement.hasPendingPurge() ? placement.getPendingPurge() : null);
+    }
+
+    /** Returns the {@link #hasOpenChain} of an encoded header. It needs no placement. */
+    static boolean decodeHasOpenChain(HeaderView stored) {
+        return (stored.getClockReading() & 1) != 0;
     }
 
     /** The clock reading means nothing outside the nodes, so it holds the other fields. The store indexes no work of a repository. */
@@ -39,11 +63,18 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
         CustomerHeader.Builder stored = source.toBuilder()
                 .setGeneration(storeGeneration)
                 .setClockReading(((long) incarnation << INCARNATION_SHIFT)
-                        | (Integer.toUnsignedLong(source.getGeneration()) << 1)
+                        | (Integer.toUnsignedLong(getRetainedGeneration()) << 1)
                         | (hasOpenChain ? 1 : 0))
                 .clearHasUnfinishedMoves()
                 .clearWork();
-        return stored.setPlacement(source.getPlacement()).build();
+        Placement placement = source.getPlacement();
+        return stored.setPlacement(
+                        pendingPurge == null
+                                ? placement
+                                : placement.toBuilder()
+                                        .setPendingPurge(pendingPurge)
+                                        .build())
+                .build();
     }
 
     /** Returns whether the contents that were read with {@code header} may be erased already, or undone by a recovery. */
@@ -55,9 +86,9 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
 
     /** Returns the state after a {@code header} that is not fenced. */
     StoredHeader adoptHeader(int headerIncarnation, CustomerHeader header) {
-        if (headerIncarnation == incarnation
-                && header.getGeneration() == source.getGeneration()
-                && header.getCommitTime() < source.getCommitTime()) {
+        boolean followsRecovery = headerIncarnation != incarnation;
+        boolean hasSameGeneration = !followsRecovery && header.getGeneration() == source.getGeneration();
+        if (hasSameGeneration && header.getCommitTime() < source.getCommitTime()) {
             return this;
         }
         StoredHeader adopted = new StoredHeader(
@@ -66,9 +97,10 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
                         .build(),
                 headerIncarnation,
                 storeGeneration,
-                hasOpenChain && headerIncarnation == incarnation);
-        boolean hasLeftInRecovery = headerIncarnation != incarnation && mayHaveHistory() && !adopted.mayHaveHistory();
-        return isErasedBy(header) || hasLeftInRecovery ? adopted.eraseHistory() : adopted;
+                hasOpenChain && !followsRecovery,
+                hasSameGeneration ? pendingPurge : findPendingPurge(header));
+        boolean hasLeftInRecovery = followsRecovery && mayHaveHistory() && !adopted.mayHaveHistory();
+        return isErasedBy(header, followsRecovery) || hasLeftInRecovery ? adopted.eraseHistory() : adopted;
     }
 
     StoredHeader eraseHistory() {
@@ -77,11 +109,12 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
                 source.toBuilder().setSequence(source.getSequence() + 1).build(),
                 incarnation,
                 storeGeneration + 1,
-                false);
+                false,
+                null);
     }
 
     StoredHeader withOpenChain(boolean isOpen) {
-        return new StoredHeader(source, incarnation, storeGeneration, isOpen);
+        return new StoredHeader(source, incarnation, storeGeneration, isOpen, pendingPurge);
     }
 
     /** Returns whether the customer belongs here, so that the repository may keep records of it. */
@@ -95,12 +128,67 @@ record StoredHeader(CustomerHeader source, int incarnation, int storeGeneration,
         return !hasOpenChain && Customers.isServed(source.getPlacement());
     }
 
-    private boolean isErasedBy(CustomerHeader header) {
+    /** Returns whether {@code move} is a purge that has yet to erase the history. */
+    boolean isPendingPurge(Move move) {
+        return pendingPurge != null && move.getPurge() && move.getAttempt() > pendingPurge.getRetainedGeneration();
+    }
+
+    /** Returns whether the pending purge, if any, will erase the versions and the chain of {@code stamp}. */
+    boolean precedesPendingPurge(Stamp stamp) {
+        return pendingPurge != null
+                && !new Stamp(pendingPurge.getIncarnation(), pendingPurge.getTime()).isBefore(stamp);
+    }
+
+    /** Returns the header for a state of {@code chain}. A seed of records from before a purge must not finish that purge. */
+    CustomerHeader describeSource(BackupChain chain) {
+        if (!precedesPendingPurge(Stamp.forStart(chain))) {
+            return source;
+        }
+        Placement placement = source.getPlacement();
+        List<Move> moves = placement.getMovesList().stream()
+                .filter(move -> !isPendingPurge(move))
+                .toList();
+        return Moves.setMoves(Change.newBuilder().setHeader(source), placement.toBuilder(), moves)
+                .getHeader();
+    }
+
+    /** The history has no contents of a lower generation of the nodes. */
+    private int getRetainedGeneration() {
+        return pendingPurge != null ? pendingPurge.getRetainedGeneration() : source.getGeneration();
+    }
+
+    private @Nullable PendingPurge findPendingPurge(CustomerHeader header) {
+        if (!Customers.isResident(header)
+                || header.getGeneration() <= getRetainedGeneration()
+                || header.getGeneration() != header.getPlacement().getPurgeGeneration()) {
+            return null;
+        }
+        return PendingPurge.newBuilder()
+                .setGeneration(header.getGeneration())
+                .setRetainedGeneration(getRetainedGeneration())
+                .setIncarnation(incarnation)
+                .setTime(source.getCommitTime())
+                .build();
+    }
+
+    /** A higher generation erases the history at once, unless that is the only backup of a lost or a purged customer. */
+    private boolean isErasedBy(CustomerHeader header, boolean followsRecovery) {
+        if (header.getGeneration() <= getRetainedGeneration()) {
+            return false;
+        }
         Placement placement = header.getPlacement();
-        return header.getGeneration() > source.getGeneration()
-                && (!placement.getLost()
-                        || placement.getMovesList().stream()
-                                .anyMatch(
-                                        move -> Moves.isCommitted(move) && move.getAttempt() > source.getGeneration()));
+        List<Move> commits = placement.getMovesList().stream()
+                .filter(move -> Moves.isCommitted(move) && move.getAttempt() > getRetainedGeneration())
+                .toList();
+        if (!Customers.isResident(placement)) {
+            return !placement.getLost() || !commits.isEmpty();
+        }
+        // The restore of a lost customer keeps the generation and the arrival attempt that the recovery has set.
+        boolean continuesResidence = Moves.getArrivalGeneration(header) <= getRetainedGeneration()
+                || (followsRecovery
+                        && !Quarantine.isDuplicate(source.getPlacement())
+                        && placement.getArrivalAttempt()
+                                == Moves.getArrivalAttempt(source.getGeneration(), source.getPlacement()));
+        return !mayHaveHistory() || !continuesResidence || !commits.stream().allMatch(Move::getPurge);
     }
 }

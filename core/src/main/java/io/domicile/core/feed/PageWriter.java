@@ -89,7 +89,7 @@ final class PageWriter {
     }
 
     ChangePage.Builder finishPage() {
-        return page.setWindow(buildWindow());
+        return page.setWindow(buildWindow()).setHasEveryChange(isForBackup);
     }
 
     /**
@@ -110,7 +110,9 @@ final class PageWriter {
             return true;
         }
         Damage damage = customers.findDamage(digest);
-        if (!Customers.isServed(header.getPlacement()) || (damage != null && isPostponed)) {
+        // A snapshot replaces no history of a backup, so that needs the changes which precede a quarantine.
+        boolean continuesHistory = isForBackup && fromTime != 0 && !isPostponed && !window.hasSnapshot();
+        if (!(Customers.isServed(header.getPlacement()) || continuesHistory) || (damage != null && isPostponed)) {
             postponeSnapshot();
             return true;
         } else if (damage != null && damage.isUnrepairable()) {
@@ -260,6 +262,11 @@ final class PageWriter {
     }
 
     private void startSnapshotAt(long time, long version, boolean endsWindow) {
+        if (!Customers.isServed(header.getPlacement())) {
+            postponeSnapshot();
+            window.setCustomerTime(endTime);
+            return;
+        }
         window.setSnapshot(SnapshotPosition.newBuilder()
                 .setTime(time)
                 .setVersion(version)

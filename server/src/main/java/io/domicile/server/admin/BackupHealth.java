@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state {@code up}, {@code first_backup}, {@code stalled} or {@code down}
  * @param earliestTime with {@code restorePoint}, the times that it can restore; null without a complete backup
+ * @param unprovenTime the states up to it may lack changes that release 0.4.0 has skipped; null if it retains no such time
  * @param lagSeconds the age of {@code restorePoint}
  * @param problem why it is stalled
  */
@@ -28,6 +29,7 @@ public record BackupHealth(
         long retentionSeconds,
         @Nullable String earliestTime,
         @Nullable String restorePoint,
+        @Nullable String unprovenTime,
         @Nullable Double lagSeconds,
         long storedBytes,
         @Nullable String problem) {
@@ -51,6 +53,7 @@ public record BackupHealth(
         for (BackupReport shard : shards) {
             merged.setEarliestTime(Math.max(merged.getEarliestTime(), shard.getEarliestTime()))
                     .setRestorePoint(Math.min(merged.getRestorePoint(), shard.getRestorePoint()))
+                    .setUnprovenTime(Math.max(merged.getUnprovenTime(), shard.getUnprovenTime()))
                     .setStoredBytes(merged.getStoredBytes() + shard.getStoredBytes())
                     .setAgeMillis(Math.max(merged.getAgeMillis(), shard.getAgeMillis()))
                     .setProblem(shard.getProblem().isEmpty() ? merged.getProblem() : shard.getProblem());
@@ -77,6 +80,9 @@ public record BackupHealth(
                 backup.retentionSeconds(),
                 isComplete ? HybridTimes.formatTime(report.getEarliestTime()) : null,
                 isComplete ? HybridTimes.formatTime(report.getRestorePoint()) : null,
+                isComplete && report.getUnprovenTime() >= report.getEarliestTime()
+                        ? HybridTimes.formatTime(report.getUnprovenTime())
+                        : null,
                 isComplete ? HybridTimes.measureAgeSeconds(report.getRestorePoint(), Instant.now()) : null,
                 report.getStoredBytes(),
                 isStalled ? report.getProblem() : null);

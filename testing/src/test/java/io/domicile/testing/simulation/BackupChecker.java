@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.backup.BackupException;
+import io.domicile.core.backup.BackupStates;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
@@ -200,7 +201,7 @@ final class BackupChecker implements PlacementTracker.MoveListener {
         CustomerHeader header = history.getState(customer.digest(), time).header();
         if (Customers.isServed(header.getPlacement()) && !agent.device.corrupted) {
             boolean staysServed = states.tailMap(time, false).values().stream()
-                    .allMatch(state -> !state.isClear()
+                    .allMatch(state -> (!state.isClear() || isPurgeCommit(state.header()))
                             && Customers.isServed(state.header().getPlacement()));
             requireBackup(
                     customer, match != BackupMatch.BACKUP_MATCH_NONE || !staysServed, "has no records at " + time);
@@ -216,6 +217,14 @@ final class BackupChecker implements PlacementTracker.MoveListener {
                         == Map.of(BackupMatch.BACKUP_MATCH_EARLIER, -1, BackupMatch.BACKUP_MATCH_LATER, 1)
                                 .getOrDefault(match, 0),
                 "reports " + match + " for a state of another time");
+        requireBackup(
+                customer,
+                match != BackupMatch.BACKUP_MATCH_EARLIER
+                        || copy.getNextTime() != 0
+                        || BackupStates.mayLackWrites(copy)
+                        || states.subMap(copy.getTime(), false, time, true).values().stream()
+                                .allMatch(state -> state.mutations().isEmpty()),
+                "lacks writes up to " + time + ", and does not report it");
         AppliedHistory.State expected = history.getStateAtCut(customer.digest(), copy.getTime());
         // Beside a gap, the resolve of a decided part may be missing.
         AppliedHistory.State alternative = history.getState(customer.digest(), copy.getTime());
@@ -237,6 +246,11 @@ final class BackupChecker implements PlacementTracker.MoveListener {
                             || isIncluded == state.header().getVersion() <= copy.getVersion(),
                     "has version " + copy.getVersion() + ", which does not separate the writes at " + time);
         }
+    }
+
+    private static boolean isPurgeCommit(CustomerHeader header) {
+        return header.getPlacement().getMovesList().stream()
+                .anyMatch(move -> move.getPurge() && move.getDecisionSequence() == header.getSequence());
     }
 
     private boolean mayHaveGap(NavigableMap<Long, AppliedHistory.State> states) {

@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Paths of a backup agent that seeds do not reach. A {@link BackupChecker} checks it throughout. */
 class BackupTest {
-    private static final long HOUR_SECONDS = 3_600;
+    static final long HOUR_SECONDS = 3_600;
 
     /** A test, and an edit of the product that it must notice. */
     enum Bug {
@@ -84,7 +84,7 @@ class BackupTest {
         FORGOTTEN_ARRIVAL_KEPT(
                 BackupTest::moveAbroadWaitsForCopyOfForgottenArrival,
                 "core.backup.ForgottenCustomers",
-                "header.source().getGeneration() > 0",
+                "Moves.getArrivalGeneration(header.source()) > 0",
                 "false");
 
         @SuppressWarnings("ImmutableEnumChecker") // A method reference.
@@ -281,14 +281,7 @@ class BackupTest {
             agent.holdsPagesWithEvents = true;
             script.write(EU, "key", "new");
             script.waitUntil(() -> !agent.heldPages.isEmpty());
-            Request purge = script.customer
-                    .createRequest()
-                    .setStartMove(StartMove.newBuilder()
-                            .setDestinationJurisdiction("eu")
-                            .setPurge(true))
-                    .build();
-            int attempt =
-                    MoveId.parse(script.call(EU, purge).getMove().getMoveId()).attempt();
+            int attempt = startPurge(script);
             script.runForMillis(8_000);
             assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly(agent.backup.name());
             assertThat(listValues(readNewest(script, agent))).containsExactly("old");
@@ -480,11 +473,11 @@ class BackupTest {
         });
     }
 
-    private static void runWithBackups(long retentionSeconds, BiConsumer<FaultScript, List<BackupChecker>> steps) {
+    static void runWithBackups(long retentionSeconds, BiConsumer<FaultScript, List<BackupChecker>> steps) {
         runWithBackups(900, ShardSettings.DEFAULT, retentionSeconds, steps);
     }
 
-    private static void runWithBackups(
+    static void runWithBackups(
             int feedRetentionSeconds,
             ShardSettings settings,
             long retentionSeconds,
@@ -500,22 +493,31 @@ class BackupTest {
         });
     }
 
-    private static void awaitBackup(FaultScript script, BackupChecker checker) {
+    static int startPurge(FaultScript script) {
+        Request purge = script.customer
+                .createRequest()
+                .setStartMove(
+                        StartMove.newBuilder().setDestinationJurisdiction("eu").setPurge(true))
+                .build();
+        return MoveId.parse(script.call(EU, purge).getMove().getMoveId()).attempt();
+    }
+
+    static void awaitBackup(FaultScript script, BackupChecker checker) {
         script.runForMillis(100);
         script.waitUntil(() -> checker.findDifference(script.customer) == null);
     }
 
-    private static BackupCustomer readNewest(FaultScript script, SimulatedBackupAgent agent) {
+    static BackupCustomer readNewest(FaultScript script, SimulatedBackupAgent agent) {
         return agent.readCustomer(script.customer.digest(), agent.createReport().getRestorePoint());
     }
 
-    private static List<String> listValues(BackupCustomer copy) {
+    static List<String> listValues(BackupCustomer copy) {
         return BackupChecker.listUserRecords(copy).stream()
                 .map(record -> record.getValue().toStringUtf8())
                 .toList();
     }
 
-    private static BackupVerification verifyRepository(FaultScript script, SimulatedBackupAgent agent) {
+    static BackupVerification verifyRepository(FaultScript script, SimulatedBackupAgent agent) {
         CompletableFuture<BackupVerification> result = new CompletableFuture<>();
         agent.getShard(script.customer.digest()).verifyRepository(result::complete);
         script.waitUntil(result::isDone);

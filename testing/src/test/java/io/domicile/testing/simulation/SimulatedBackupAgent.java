@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupPage;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
@@ -31,6 +32,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The disk and the process of one production backup agent, on the machine of one of its jurisdiction's clients. */
 final class SimulatedBackupAgent {
@@ -45,6 +47,13 @@ final class SimulatedBackupAgent {
 
     final List<Runnable> heldPages = new ArrayList<>();
     boolean holdsPagesWithEvents;
+    boolean runsBackgroundSteps = true;
+
+    /** Sees each page of the feed, and may alter it. */
+    UnaryOperator<ChangePage> pageEditor = UnaryOperator.identity();
+
+    /** Sees each store at a start, before the shard does. */
+    Consumer<RecordStore> storeEditor = _ -> {};
 
     private final Cluster cluster;
     private final Environment environment;
@@ -174,6 +183,7 @@ final class SimulatedBackupAgent {
                     drawLogUniform(random, 2_000, 100_000),
                     drawLogUniform(random, 100, 20_000));
             stores.add(SegmentStore.open(disk, cluster.storeSettings));
+            storeEditor.accept(stores.getLast());
             shards.add(new BackupShard(
                     settings,
                     new LocalClock(machine.clock, random.split()),
@@ -255,7 +265,12 @@ final class SimulatedBackupAgent {
         @Override
         public void sendToPartition(Request request, Consumer<Response> receiver) {
             processClient.submit(request, null, response -> {
-                Runnable delivery = () -> execute(() -> receiver.accept(response));
+                Response edited = response.hasChangePage()
+                        ? response.toBuilder()
+                                .setChangePage(pageEditor.apply(response.getChangePage()))
+                                .build()
+                        : response;
+                Runnable delivery = () -> execute(() -> receiver.accept(edited));
                 if (holdsPagesWithEvents && response.getChangePage().getEventsCount() > 0) {
                     heldPages.add(delivery);
                 } else {
@@ -284,7 +299,9 @@ final class SimulatedBackupAgent {
                     () -> execute(() -> {
                         scheduleTick(shard);
                         shard.tick();
-                        shard.runBackgroundStep();
+                        if (runsBackgroundSteps) {
+                            shard.runBackgroundStep();
+                        }
                     }));
         }
     }

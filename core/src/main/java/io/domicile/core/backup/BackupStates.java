@@ -1,0 +1,21 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+
+/** Evaluates the state of a customer that an agent has returned for a time. */
+public final class BackupStates {
+    private BackupStates() {}
+
+    /**
+     * Returns whether the history ends before that time, and the nodes have written the customer since its end. They have no
+     * writes of a customer whom a recovery has lost or forgotten. {@code customer} is a first part.
+     */
+    public static boolean mayLackWrites(BackupCustomer customer) {
+        return customer.getMatch() == BackupMatch.BACKUP_MATCH_EARLIER
+                && Customers.isResident(customer.getHeader())
+                && customer.getIncarnation() >= customer.getPartitionIncarnation()
+                && customer.getVersion() != customer.getHeader().getVersion();
+    }
+}

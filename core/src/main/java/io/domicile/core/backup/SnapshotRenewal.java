@@ -1,0 +1,41 @@
+package io.domicile.core.backup;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.DigestHeader;
+import io.domicile.protocol.wire.PartitionProgress;
+
+/**
+ * The part of a {@link PartitionProgress} that tracks one new snapshot of each customer. The nodes of release 0.4.0 could skip
+ * changes without a trace, so such a pass follows the last page that one of them, or an agent of that release, has handled. The
+ * earlier history stays, and is reported as unproven.
+ */
+final class SnapshotRenewal {
+    private SnapshotRenewal() {}
+
+    static long computeCheckedTime(PartitionProgress progress) {
+        return Math.max(progress.getPosition().getFromTime(), progress.getRestorePoint());
+    }
+
+    /** Returns whether an agent of release 0.4.0 has advanced {@code stored}. */
+    static boolean isUnchecked(PartitionProgress stored) {
+        return stored.getCheckedTime() != computeCheckedTime(stored);
+    }
+
+    static long computeUnprovenTime(PartitionProgress stored) {
+        return stored.hasRenewalPosition() || isUnchecked(stored) ? stored.getRestorePoint() : stored.getUnprovenTime();
+    }
+
+    static PartitionProgress continueAt(PartitionProgress progress, Digest next) {
+        return progress.toBuilder()
+                .setRenewalPosition(
+                        DigestHeader.newBuilder().setDigestHigh(next.high()).setDigestLow(next.low()))
+                .build();
+    }
+
+    static PartitionProgress finishRenewal(PartitionProgress progress) {
+        return progress.toBuilder()
+                .clearRenewalPosition()
+                .setUnprovenTime(Math.max(progress.getPosition().getFromTime(), progress.getCompleteTime()))
+                .build();
+    }
+}
