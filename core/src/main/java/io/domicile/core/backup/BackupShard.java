@@ -23,12 +23,15 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One shard of a backup agent: the repository of the partitions that the nodes' shards of the same index have. One thread calls it,
  * and receives the callbacks of its store and its client.
  */
 public final class BackupShard {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupShard.class);
     private static final int MAX_OPEN_REQUEST_COUNT = 16;
 
     private final AgentSettings settings;
@@ -181,7 +184,7 @@ public final class BackupShard {
         verifier.requestPass(receiver);
     }
 
-    /** Without the state, the feed is read from the start, so only lost metadata of the store is fatal. */
+    /** Without the state, no earlier time would be readable. */
     private RepositoryState readState() {
         if (store.isDamaged()) {
             throw new BackupException(
@@ -190,8 +193,18 @@ public final class BackupShard {
         }
         try {
             return repository.readState();
-        } catch (DamagedCustomerException _) {
-            return RepositoryState.getDefaultInstance();
+        } catch (DamagedCustomerException e) {
+            RepositoryState copy = repository.findStateCopy();
+            if (copy == null) {
+                throw new BackupException(
+                        FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                        "the repository's metadata is damaged, so its restore point is unknown",
+                        e);
+            }
+            LOG.warn(
+                    "The feed positions of shard {} are damaged, so it uses their copy; check the disk",
+                    settings.shardIndex());
+            return copy;
         }
     }
 

@@ -56,13 +56,31 @@ final class Repository {
                 : Slice.copyOf(record.getValue()).parseMessage(RepositoryState.parser());
     }
 
+    /** Returns the copy in the state's header, which outlasts damage to its record. Release 0.4.0 wrote none. */
+    @Nullable
+    RepositoryState findStateCopy() {
+        CustomerHeader header = store.getHeader(STATE_DIGEST);
+        return header == null || !header.getPlacement().hasRepositoryState()
+                ? null
+                : Slice.copyOf(header.getPlacement().getRepositoryState()).parseMessage(RepositoryState.parser());
+    }
+
     void writeState(RepositoryState state) {
+        // A start finds the customers without a snapshot again, so the copy omits their lists.
+        RepositoryState.Builder copy = state.toBuilder();
+        copy.getPartitionsBuilderList()
+                .forEach(progress -> progress.clearRepairDigests()
+                        .getPositionBuilder()
+                        .clearWindow()
+                        .clearPostponedDigests());
         CustomerHeader previous = store.getHeader(STATE_DIGEST);
         store.apply(
                 STATE_DIGEST,
                 CustomerHeader.newBuilder()
                         .setSequence(previous == null ? 1 : previous.getSequence() + 1)
-                        .setPlacement(Placement.newBuilder().setResidence(Residence.RESIDENCE_RESIDENT))
+                        .setPlacement(Placement.newBuilder()
+                                .setResidence(Residence.RESIDENCE_RESIDENT)
+                                .setRepositoryState(copy.build().toByteString()))
                         .build(),
                 /* clear= */ true,
                 List.of(StoredRecord.newBuilder()

@@ -79,16 +79,26 @@ final class RepositoryReader {
         BackupCustomer.Builder customer =
                 page.addCustomersBuilder().setDigestHigh(digest.high()).setDigestLow(digest.low());
         try {
-            if (continues && query.getPosition().getGeneration() != header.storeGeneration()) {
+            boolean isErased = continues && query.getPosition().getGeneration() != header.storeGeneration();
+            if (isErased && !query.getReplacesUnreadableCustomers()) {
                 throw new BackupException(
                         FailureCode.FAILURE_CODE_MOVING,
                         "the history of customer " + digest + " was erased while it was read");
             }
-            BackupPosition position = continues ? query.getPosition() : startCustomer(digest, header, customer);
+            BackupPosition position =
+                    continues && !isErased ? query.getPosition() : startCustomer(digest, header, customer);
             position = position == null ? null : readRecords(digest, position, header, customer);
             customer.setLast(position == null);
             return position;
         } catch (DamagedCustomerException e) {
+            if (query.getReplacesUnreadableCustomers()) {
+                customer.clear()
+                        .setDigestHigh(digest.high())
+                        .setDigestLow(digest.low())
+                        .setLast(true);
+                writeHeader(header, customer);
+                return null;
+            }
             throw new BackupException(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
                     "the history of customer " + digest + " is damaged in the repository",
@@ -96,8 +106,7 @@ final class RepositoryReader {
         }
     }
 
-    private @Nullable BackupPosition startCustomer(
-            Digest digest, StoredHeader header, BackupCustomer.Builder customer) {
+    private void writeHeader(StoredHeader header, BackupCustomer.Builder customer) {
         customer.setFirst(true)
                 .setHeader(header.source())
                 .setIncarnation(header.incarnation())
@@ -106,6 +115,11 @@ final class RepositoryReader {
                                 ? progress.getPosition().getIncarnation()
                                 : header.incarnation());
         remainingBytes -= header.source().getSerializedSize();
+    }
+
+    private @Nullable BackupPosition startCustomer(
+            Digest digest, StoredHeader header, BackupCustomer.Builder customer) {
+        writeHeader(header, customer);
         ChainSelector.Selection selection =
                 ChainSelector.selectState(repository.readChains(digest), progress, query.getTime());
         if (selection == null) {

@@ -37,7 +37,7 @@ public final class ShardSeeder {
      *
      * @param laterCount those who were created or arrived after that time, and have their first state
      * @param earlierCount those whose history has a gap at that time, and who have their last state before it
-     * @param lostCount those of whom the backup has no records
+     * @param lostCount those of whom the backup has no records, or damaged ones
      */
     public record Counts(long exactCount, long laterCount, long earlierCount, long lostCount) {
         public Counts addCounts(Counts other) {
@@ -63,7 +63,7 @@ public final class ShardSeeder {
     }
 
     /** A customer whose last part is in a later page. */
-    private record OpenCustomer(CustomerHeader.Builder header, RecordStore.Import records) {}
+    private record OpenCustomer(BackupCustomer firstPart, CustomerHeader.Builder header, RecordStore.Import records) {}
 
     /** The requested page of a partition, and the customer whom it continues. */
     private record OpenRequest(
@@ -134,6 +134,7 @@ public final class ShardSeeder {
                 .setLastDigestHigh(last.high())
                 .setLastDigestLow(last.low())
                 .setIncludesSystemRecords(true)
+                .setReplacesUnreadableCustomers(true)
                 .build();
     }
 
@@ -184,6 +185,10 @@ public final class ShardSeeder {
         Supplier<BackupPage> nextAnswer = page.hasNext() ? backup.requestPage(page.getNext()) : null;
         OpenCustomer customer = request.customer;
         for (BackupCustomer part : page.getCustomersList()) {
+            if (part.getFirst() && customer != null) {
+                customer.records.discard();
+                countCustomer(customer.firstPart, -1);
+            }
             customer = addPart(part, part.getFirst() ? beginCustomer(part) : customer);
         }
         if (nextAnswer != null) {
@@ -217,9 +222,13 @@ public final class ShardSeeder {
             return null;
         }
         hybridTime = Math.max(hybridTime, header.getCommitTime());
-        countsByMatch[first.getMatchValue()] += Customers.isResident(first.getHeader()) ? 1 : 0;
+        countCustomer(first, 1);
         Digest digest = new Digest(first.getDigestHigh(), first.getDigestLow());
-        return new OpenCustomer(header.toBuilder(), store.beginImport(digest, header.getGeneration()));
+        return new OpenCustomer(first, header.toBuilder(), store.beginImport(digest, header.getGeneration()));
+    }
+
+    private void countCustomer(BackupCustomer first, int increment) {
+        countsByMatch[first.getMatchValue()] += Customers.isResident(first.getHeader()) ? increment : 0;
     }
 
     private Progress logGroups() {

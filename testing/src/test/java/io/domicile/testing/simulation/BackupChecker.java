@@ -179,11 +179,9 @@ final class BackupChecker implements PlacementTracker.MoveListener {
                             < progress.getPosition().getIncarnation()
                     || (previous.getPosition().getIncarnation() > 0
                             && previous.getRestorePoint() > previous.getResolvedTime());
-            // A damaged state makes the agent start again.
             requireBackup(
                     customer,
                     progress.getRestorePoint() >= previous.getRestorePoint()
-                            || agent.device.corrupted
                             || (wasOfEarlierIncarnation && progress.getRestorePoint() > 0),
                     "has lost a restore point");
         }

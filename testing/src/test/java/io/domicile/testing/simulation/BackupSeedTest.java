@@ -10,6 +10,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
@@ -18,11 +19,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A jurisdiction loses all its disks, and returns from its backup through {@code backup seed} and {@code region recover}. */
 class BackupSeedTest {
@@ -113,6 +116,52 @@ class BackupSeedTest {
             }
             assertThat(maxMillis).isGreaterThan(3);
 
+            recoverJurisdiction(EU, endLoss);
+
+            requireValueOnEveryReplica(EU, "old");
+        });
+    }
+
+    /** The documents fill several pages, and precede the damaged record. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void seedsCustomerWithDamagedHistoryAsLost(int documentCount) {
+        runWithAgent(EU, () -> {
+            IntStream.range(0, documentCount).forEach(index -> script.write(EU, "document" + index, "v".repeat(1_000)));
+            script.write(EU, "passport", "damaged value");
+            long time = awaitRestorePoint();
+            Runnable endLoss = wipeDisks(EU);
+            agent.stop(false);
+            agent.device.corruptText("damaged value");
+            agent.start();
+
+            script.cluster.listNodes(EU).forEach(node -> seedNode(node, time));
+            recoverJurisdiction(EU, endLoss);
+
+            assertThat(script.cluster.getRecoveryOperator(EU).listQuarantined(QuarantineReason.QUARANTINE_REASON_LOST))
+                    .hasSize(1);
+            assertThat(script.getNode(EU, 0)
+                            .findShard(0)
+                            .store
+                            .getHeader(script.customer.digest())
+                            .getPlacement()
+                            .getLost())
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void seedsEarlierTimeAfterDamageToFeedPositions() {
+        runWithAgent(EU, () -> {
+            long time = awaitRestorePoint();
+            script.write(EU, "key", "undone");
+            awaitRestorePoint();
+            Runnable endLoss = wipeDisks(EU);
+            agent.stop(false);
+            agent.device.corruptText("state");
+            agent.start();
+
+            script.cluster.listNodes(EU).forEach(node -> seedNode(node, time));
             recoverJurisdiction(EU, endLoss);
 
             requireValueOnEveryReplica(EU, "old");

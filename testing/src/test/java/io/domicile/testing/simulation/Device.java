@@ -115,7 +115,11 @@ final class Device {
 
     /** Flips a bit before each of the customer's markers in the store, so that the byte search still finds them. */
     void corruptRecords(Customer customer) {
-        String marker = Markers.createContentsMarker(customer.index());
+        corruptText(Markers.createContentsMarker(customer.index()));
+    }
+
+    /** Flips a bit just before each occurrence of {@code marker} in the stores. */
+    void corruptText(String marker) {
         for (String path : disk.listPaths()) {
             String bytes = path.startsWith("store-") ? readFile(path) : "";
             for (int offset = bytes.indexOf(marker, 1); offset >= 0; offset = bytes.indexOf(marker, offset + 1)) {

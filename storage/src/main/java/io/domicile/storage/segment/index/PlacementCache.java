@@ -134,6 +134,9 @@ final class PlacementCache {
     }
 
     private static boolean isShareable(Placement placement) {
-        return placement.getMovesCount() == 0 && placement.getStream() == 0 && !placement.hasCreation();
+        return placement.getMovesCount() == 0
+                && placement.getStream() == 0
+                && !placement.hasCreation()
+                && !placement.hasRepositoryState();
     }
 }
