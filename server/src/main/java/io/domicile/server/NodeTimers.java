@@ -40,8 +40,12 @@ final class NodeTimers implements AutoCloseable {
     private final NodeSetup setup;
     private final DataDirectory dataDirectory;
     private final NodeMetrics metrics;
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("timers").daemon().factory());
+
+    /** Its tasks use no volume, since the node keeps leading while its data volume hangs and its log is elsewhere. */
+    private final ScheduledExecutorService executor = createExecutor("timers");
+
+    private final ScheduledExecutorService volumeExecutor = createExecutor("volume-timers");
+    private final ScheduledExecutorService certificateExecutor = createExecutor("certificate-timer");
 
     NodeTimers(NodeSetup setup, DataDirectory dataDirectory, NodeMetrics metrics) {
         this.dataDirectory = dataDirectory;
@@ -58,11 +62,12 @@ final class NodeTimers implements AutoCloseable {
         CatalogAgent agent = new CatalogAgent(setup.node.id(), store, host, Clock.SYSTEM, settings);
         executor.scheduleWithFixedDelay(
                 () -> metrics.setNodeCosts(meter.measureCosts()), 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        executor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        volumeExecutor.scheduleWithFixedDelay(this::checkDiskSpace, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 NodeTimers::checkFileDescriptors, 0, DESCRIPTOR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        executor.scheduleWithFixedDelay(this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        executor.scheduleWithFixedDelay(
+        certificateExecutor.scheduleWithFixedDelay(
+                this::checkCertificates, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        volumeExecutor.scheduleWithFixedDelay(
                 dataDirectory::renewTrustMarker, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(agent::tick, 0, CatalogAgent.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -82,7 +87,7 @@ final class NodeTimers implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // No task throws, and all end with the executor.
     void startPolling(FoundingConfirmation confirmation) {
-        executor.scheduleWithFixedDelay(confirmation::pollFiles, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        volumeExecutor.scheduleWithFixedDelay(confirmation::pollFiles, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     void startWorkAgent(ShardRunner shard, DomicileClient client) {
@@ -119,6 +124,13 @@ final class NodeTimers implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdown();
+        volumeExecutor.shutdown();
+        certificateExecutor.shutdown();
+    }
+
+    private static ScheduledExecutorService createExecutor(String threadName) {
+        return Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 
     private static void checkFileDescriptors() {

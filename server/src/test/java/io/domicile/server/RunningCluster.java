@@ -108,6 +108,10 @@ final class RunningCluster {
         temporaryNodes.forEach(this::stopNode);
     }
 
+    DomicileServer getServer(String node) {
+        return servers.get(node);
+    }
+
     void stopNode(String node) {
         servers.remove(node).close();
     }
