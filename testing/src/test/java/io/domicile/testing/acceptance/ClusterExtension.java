@@ -50,6 +50,7 @@ final class ClusterExtension
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    private final List<String> startOptions;
     private Function<String[], CommandResult> commandLine = CommandResult::runInProcess;
     private Installation installation;
     private JsonNode status;
@@ -81,6 +82,15 @@ final class ClusterExtension
         }
     }
 
+    ClusterExtension() {
+        startOptions = List.of(SHARDS_OPTION);
+    }
+
+    /** A cluster with one shard per node and no delays. {@code jurisdictions} is as in {@code local start}, with up to nine nodes. */
+    ClusterExtension(String jurisdictions) {
+        startOptions = List.of("--shards=1", "--no-delay", "--jurisdictions=" + jurisdictions);
+    }
+
     static void waitUntil(String description, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(WAIT_TIMEOUT, POLL_INTERVAL, condition))
                 .as("%s within %s", description, WAIT_TIMEOUT)
@@ -108,7 +118,9 @@ final class ClusterExtension
 
     @Override
     public void afterEach(ExtensionContext context) {
-        installation.hasFailedTest |= context.getExecutionException().isPresent();
+        installation.hasFailedTest |= context.getExecutionException()
+                .filter(failure -> !(failure instanceof TestAbortedException))
+                .isPresent();
     }
 
     /** Adds the last log lines of each node that is down to a failure, since the cluster's files may be unavailable later. */
@@ -134,7 +146,8 @@ final class ClusterExtension
 
     /** Starts or resumes every node, and returns once all replicas are caught up. */
     void startAllNodes() {
-        runLocal("start", SHARDS_OPTION, "--base-port", Integer.toString(installation.basePort));
+        runLocal(Stream.concat(Stream.of("start", "--base-port=" + installation.basePort), startOptions.stream())
+                .toArray(String[]::new));
     }
 
     CommandResult runLocal(String... arguments) {

@@ -1,6 +1,7 @@
 package io.domicile.testing.acceptance;
 
 import static io.domicile.examples.transfer.TransferService.BALANCE_KEY;
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,9 +17,12 @@ import io.domicile.examples.transfer.Transfer;
 import io.domicile.examples.transfer.TransferService;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code examples/transfer} against a cluster without faults. The fault harness runs it with them. */
 class TransferIT {
@@ -143,6 +148,27 @@ class TransferIT {
 
         assertThat(service.relayOutboxes()).isOne();
         assertThat(readBalance("br:heir")).isEqualTo(2 * INITIAL_BALANCE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The records of the clearing customers name the payer",
+            withExceptions = KnownBugException.class)
+    void keepsNoIdOfErasedPayerAbroad() throws InterruptedException {
+        openAccount("eu:erased-payer");
+        openAccount("us:paid-payee");
+        assertThat(service.runTransfer(new Transfer("1", "eu:erased-payer", "us:paid-payee", INITIAL_BALANCE)))
+                .isTrue();
+
+        runMain("--close", "eu:erased-payer").requireSuccess();
+
+        // A clearing customer exists only after its first transfer.
+        String records = IntStream.range(0, 4)
+                .mapToObj(index ->
+                        CLUSTER.runCommand("export", "us:clearing-" + index).stdout())
+                .collect(Collectors.joining());
+        assertThat(records).isNotEmpty();
+        checkPromise(() -> assertThat(records).doesNotContain("eu:erased-payer"));
     }
 
     @ParameterizedTest

@@ -1,13 +1,18 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code eu-1} is rolled back without a flag. It must not form a quorum with {@code eu-3}, which lacks the same write. */
 class RollbackDetectionTest {
@@ -95,6 +100,48 @@ class RollbackDetectionTest {
 
             script.getNode(EU, 1).release();
             assertWriteSurvives(script);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A start does not wait for a node that may have seen a later state",
+            withExceptions = KnownBugException.class)
+    void rolledBackNodeFormsNoQuorumWhileNoWitnessAnswers() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            script.getNode(EU, 2).holdDown(true);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            writeAndRollBack(script, node.getDevice().disk.takeSnapshot());
+            // Keeps the simulator's own checks from reporting the loss first.
+            script.cluster.monitor.acceptDataLoss(EU);
+
+            node.release();
+            script.runForMillis(10_000);
+
+            Response read = script.call(EU, script.createGet("key"));
+            checkPromise(() -> assertThat(read.getTransaction().getResultsList())
+                    .map(result -> result.getValue().toStringUtf8())
+                    .doesNotContain("old"));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A start does not wait for a node that may have seen a later state",
+            withExceptions = KnownBugException.class)
+    void twoRolledBackNodesServeNoDepartedCustomerWhileNoWitnessAnswers() {
+        FaultScript.run(script -> {
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script);
+            script.waitForMove(script.startMove(EU, FaultScript.US), MoveState.MOVE_STATE_DONE);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            script.getNode(EU, 2).holdDown(true);
+
+            RegionRecoveryTest.restoreSnapshots(script, snapshots, /* isFlagged= */ false);
+            script.runForMillis(10_000);
+
+            Response read = script.call(EU, script.createGet("key"));
+            checkPromise(() -> assertThat(read).as("a read in the source").matches(Response::hasFailure));
         });
     }
 

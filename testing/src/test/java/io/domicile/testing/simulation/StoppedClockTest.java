@@ -16,6 +16,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replaced leader whose clocks stood still has a valid lease, on which no definite refusal of a command may rest. */
 class StoppedClockTest {
@@ -105,6 +107,31 @@ class StoppedClockTest {
 
             assertThat(script.await(debit).getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
             assertThat(script.getCounter(leader, "confirmations_by_commit")).isEqualTo(1);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The lease of a node whose clocks stood still outlasts its successor's election",
+            withExceptions = KnownBugException.class)
+    void formerHomeServesNoStaleRead() {
+        FaultScript.run(script -> {
+            SimulatedNode former = script.getNode(EU, 0);
+            Runnable resume = suspendNode(script, former);
+            script.write(EU, "key", "new");
+            resume.run();
+
+            try {
+                Response read = script.await(script.askNode(former, script.createGet("key")));
+                assertThat(read.getTransaction().getResultsList())
+                        .map(result -> result.getValue().toStringUtf8())
+                        .doesNotContain("old");
+            } catch (InvariantViolation violation) {
+                // The simulator's check of leases sees the answer first.
+                KnownBugException.throwIf(
+                        violation.getMessage().contains("answers a read in term"), violation.getMessage());
+                throw violation;
+            }
         });
     }
 

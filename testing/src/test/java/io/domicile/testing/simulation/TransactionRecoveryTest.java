@@ -184,7 +184,7 @@ class TransactionRecoveryTest {
         });
     }
 
-    private static void runWithTwoHomes(Consumer<TransferScript> steps) {
+    static void runWithTwoHomes(Consumer<TransferScript> steps) {
         TransferScript.run(transfers -> {
             transfers.call(
                     EU,
@@ -199,12 +199,12 @@ class TransactionRecoveryTest {
         });
     }
 
-    private static void cutSurvivorFrom(FaultScript script, int region) {
+    static void cutSurvivorFrom(FaultScript script, int region) {
         script.cutLinks(
                 (from, to) -> from == script.getNode(EU, region).machine && to == script.getNode(EU, 2).machine);
     }
 
-    private static void recoverFromSurvivor(FaultScript script) {
+    static void recoverFromSurvivor(FaultScript script) {
         script.runForMillis(100);
         Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
         List<SimulatedNode> nodes = List.of(script.getNode(EU, 0), script.getNode(EU, 1));

@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -182,6 +183,21 @@ final class TransferScript {
         assertThat(response.getFailure().getDetail()).isEmpty();
         ByteString value = response.getTransaction().getResults(0).getValue();
         return value.isEmpty() ? 0 : Long.parseLong(value.toStringUtf8());
+    }
+
+    /** Returns the balance, or empty if {@code jurisdiction} refuses the customer. The read is not in the checked history. */
+    Optional<Long> findBalance(int jurisdiction, Customer customer) {
+        return Optional.of(await(script.startUnrecordedCall(
+                        jurisdiction, createRead(customer).build())))
+                .filter(Response::hasTransaction)
+                .map(response -> response.getTransaction().getResults(0).getValue())
+                .map(value -> value.isEmpty() ? 0 : Long.parseLong(value.toStringUtf8()));
+    }
+
+    /** Returns the sum of both balances, or empty if the payer or the payee is refused. */
+    Optional<Long> findTotal(int payeeJurisdiction) {
+        return findBalance(EU, payer)
+                .flatMap(payerBalance -> findBalance(payeeJurisdiction, payee).map(balance -> payerBalance + balance));
     }
 
     CustomerHeader getHeader(Customer customer) {

@@ -1,0 +1,73 @@
+package io.domicile.testing.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.cli.local.LocalOptions;
+import io.domicile.testing.KnownBugException;
+import io.domicile.testing.harness.Marker;
+import io.domicile.testing.harness.MarkerScanner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A recovery without the cluster directory, from copies that predate {@code backup add}. */
+class ForgottenAgentIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1,us=1");
+
+    private static final String AGENT_NAME = "vault";
+    private static final Marker VALUE = new Marker(1, Marker.Field.VALUE);
+
+    @Test
+    @ExpectedToFail(
+            value = "The recovered map lacks the agent, although the other jurisdiction knows it",
+            withExceptions = KnownBugException.class)
+    void moveIsDoneOnlyAfterAgentHasErased(@TempDir Path directory) throws IOException {
+        RecoverySteps steps = new RecoverySteps(CLUSTER, directory);
+        steps.openAccount("eu:ada");
+        steps.runCommand("put eu:ada passport " + VALUE.getText());
+        steps.copyDisks("eu");
+        // Unlike 'local add-backup', this leaves the cluster.json of each node as it is.
+        steps.runCommand("backup add %s --region=eu-3 --host=127.0.0.1 --memory-mib=256 --port=%d"
+                .formatted(AGENT_NAME, LocalOptions.createOnFreePorts(1, false).basePort()));
+        CLUSTER.runLocal("restart", AGENT_NAME);
+        steps.createRestorePoint();
+        assertThat(hasAgentValue()).isTrue();
+        steps.installCopies("eu");
+
+        CommandResult recovery = RecoverySteps.repeatWhileUnavailable(
+                () -> runWithEndpoints("region recover eu-1 --accept-data-loss --output=json"));
+
+        if (recovery.exitCode() != 0) {
+            assertThat(recovery.stderr()).contains(AGENT_NAME);
+            return;
+        }
+        RecoverySteps.listRetireCommands(ClusterExtension.MAPPER.readTree(recovery.stdout()))
+                .forEach(command -> runWithEndpoints(command).requireSuccess());
+        Curl.Response move = steps.createCurl("eu").moveCustomer("eu:ada", "us-1");
+        KnownBugException.throwIf(hasAgentValue(), "the agent has the value after " + move.body());
+    }
+
+    private static boolean hasAgentValue() throws IOException {
+        return MarkerScanner.scanDirectory(
+                        CLUSTER.getDirectory().resolve("backups").resolve(AGENT_NAME))
+                .values()
+                .stream()
+                .anyMatch(markers -> markers.contains(VALUE));
+    }
+
+    private static CommandResult runWithEndpoints(String commandLine) {
+        List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
+        arguments.add("--endpoints=" + CLUSTER.getNodeField("eu-1", "endpoint"));
+        Stream.of("ca", "cert", "key")
+                .forEach(
+                        field -> arguments.add("--" + field + "=" + CLUSTER.getCredentialFile("eu-1", "admin", field)));
+        return CommandResult.runInProcess(arguments.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,134 @@
+package io.domicile.testing.acceptance;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.testing.KnownBugException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One jurisdiction with an agent recovers from copies, with all receipts and audit logs. Each test has its own customers. */
+class LostHistoryIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1");
+
+    private static final String SECRET = "passport-number";
+
+    private static RecoverySteps steps;
+
+    /** A time of the backup that has all lost changes. */
+    private static String lostTime;
+
+    @BeforeAll
+    static void recoverFromCopies(@TempDir Path directory) throws IOException {
+        CLUSTER.startAllNodes();
+        CLUSTER.refreshStatus();
+        CLUSTER.runLocal("add-backup", "eu");
+        steps = new RecoverySteps(CLUSTER, directory);
+        List.of("eu:held", "eu:purged").forEach(steps::openAccount);
+        steps.runCommand("put eu:purged passport " + SECRET);
+        steps.copyDisks("eu");
+
+        steps.runCommand("customer hold add eu:held case-17");
+        steps.runCommand("delete eu:purged passport");
+        Path receipt = directory.resolve("receipt.json");
+        steps.runCommand("customer purge eu:purged --yes --receipt=" + receipt);
+        List.of("eu:forgotten-restored", "eu:forgotten-erased").forEach(steps::openAccount);
+        steps.runCommand("put eu:forgotten-erased passport " + SECRET);
+        lostTime = steps.createRestorePoint();
+
+        steps.installCopies("eu");
+        steps.recoverEurope(
+                "--highest-recovery=0 --receipts=%s --audit-logs=%s".formatted(receipt, steps.collectAuditLogs()));
+        steps.createRestorePoint();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The recovery ignores the holds in the audit logs",
+            withExceptions = KnownBugException.class)
+    void refusesErasureUnderLostHold() {
+        CommandResult erasure = steps.tryCommand("customer erase eu:held");
+
+        checkPromise(() ->
+                assertThat(erasure.exitCode()).as("exit code of %s", erasure).isOne());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The recovery ignores the purges in receipts and audit logs",
+            withExceptions = KnownBugException.class)
+    void servesNoPurgedValue() {
+        Curl.Response read = steps.createCurl("eu").sendRequest("GET", "eu:purged/records/passport");
+
+        checkPromise(() -> assertThat(read.body()).doesNotContain(SECRET));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The nodes have no header for the customer", withExceptions = KnownBugException.class)
+    void restoresCustomerWhoseCreationIsLost() {
+        assertThat(steps.runCommand("backup export eu:forgotten-restored --at=" + lostTime))
+                .contains("balance");
+
+        CommandResult restore = steps.tryCommand("backup restore eu:forgotten-restored --yes --at=" + lostTime);
+
+        Optional<Long> balance = steps.findBalance("eu", "eu:forgotten-restored");
+        checkPromise(
+                () -> assertThat(balance).as("the balance after %s", restore).contains(RecoverySteps.INITIAL_BALANCE));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The nodes have no header for the customer", withExceptions = KnownBugException.class)
+    void erasesBackupOfCustomerWhoseCreationIsLost() {
+        String exportCommand = "backup export eu:forgotten-erased --at=" + lostTime;
+        assertThat(steps.runCommand(exportCommand)).contains(SECRET);
+
+        CommandResult erasure = steps.tryCommand("customer erase eu:forgotten-erased --wait");
+
+        String exported = steps.tryCommand(exportCommand).stdout();
+        checkPromise(
+                () -> assertThat(exported).as("the export after %s", erasure).doesNotContain(SECRET));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The preview only counts the undone writes", withExceptions = KnownBugException.class)
+    void restoreOfOnePartyNamesTheOther() throws IOException {
+        List.of("eu:payer", "eu:payee").forEach(steps::openAccount);
+        String payerDigest = steps.computeDigest("eu:payer").toString();
+        String time = steps.createRestorePoint();
+        steps.sendTransfer("eu:payer", "eu:payee");
+        steps.createRestorePoint();
+
+        CommandResult restore = steps.tryCommand("backup restore eu:payee --yes --at=" + time);
+
+        if (steps.isHalfTransferServed("eu:payer", "eu", "eu:payee")) {
+            checkPromise(() -> assertThat(restore.stdout() + restore.stderr()).containsAnyOf("eu:payer", payerDigest));
+        }
+    }
+
+    /** This is also the only way to keep the records of a customer who is quarantined as {@code ambiguous_erasure}. */
+    @Test
+    @ExpectedToFail(value = "An export has no idempotency keys", withExceptions = KnownBugException.class)
+    void exportAndImportKeepIdempotencyKeys() throws IOException {
+        steps.openAccount("eu:exported");
+        steps.sendPayment("eu:exported").requireStatus(200);
+        Path file = Files.writeString(
+                steps.directory().resolve("renamed.jsonl"),
+                steps.runCommand("export eu:exported").replace("eu:exported", "eu:imported"));
+        steps.runCommand("import " + file);
+        assertThat(steps.findBalance("eu", "eu:imported")).contains(900L);
+
+        steps.sendPayment("eu:imported");
+
+        Optional<Long> balance = steps.findBalance("eu", "eu:imported");
+        checkPromise(() -> assertThat(balance).as("the balance after the retry").contains(900L));
+    }
+}

@@ -1,0 +1,159 @@
+package io.domicile.testing.acceptance;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.testing.KnownBugException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** {@code eu}, which has an agent, recovers from copies that predate moves to and from {@code us}. It gets all audit logs. */
+class LostMovesIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1,us=1");
+
+    private static final String SECRET = "contract-text";
+
+    private static RecoverySteps steps;
+
+    /** A time of the backup that has all lost changes. */
+    private static String lostTime;
+
+    /** The output of {@code backup restore} during a move, and the state in which that move has ended. */
+    private static String restoreOutput;
+
+    private static String interruptedMoveState;
+
+    @BeforeAll
+    static void recoverFromCopies(@TempDir Path directory) throws IOException {
+        CLUSTER.startAllNodes();
+        CLUSTER.refreshStatus();
+        CLUSTER.runLocal("add-backup", "eu");
+        steps = new RecoverySteps(CLUSTER, directory);
+        List.of("eu:payer", "eu:payee", "eu:restored", "us:held").forEach(steps::openAccount);
+        steps.runCommand("put us:held contract " + SECRET);
+        steps.runCommand("customer hold add us:held case-17");
+        steps.copyDisks("eu");
+
+        steps.sendTransfer("eu:payer", "eu:payee");
+        steps.createCurl("eu").moveCustomer("eu:payee", "us-1");
+        steps.createCurl("us").moveCustomer("us:held", "eu-1");
+        restoreDuringMove();
+        lostTime = steps.createRestorePoint();
+
+        steps.installCopies("eu");
+        steps.recoverEurope("--audit-logs=" + steps.collectAuditLogs());
+        steps.createRestorePoint();
+    }
+
+    private static void restoreDuringMove() throws IOException {
+        String time = steps.createRestorePoint();
+        steps.runCommand("put eu:restored balance 5");
+        Curl europe = steps.createCurl("eu");
+        CLUSTER.runLocal("pause", "us");
+        String moveId = europe.sendRequest("POST", "eu:restored/moves", "--data", Curl.formatHome("us-1"))
+                .requireStatus(202)
+                .getField("move_id");
+        CommandResult restore = steps.tryCommand("backup restore eu:restored --region=eu-1 --yes --at=" + time);
+        restoreOutput = restore.stdout() + restore.stderr();
+        CLUSTER.runLocal("resume", "us");
+        ClusterExtension.waitUntil("the end of move " + moveId, () -> {
+            interruptedMoveState =
+                    europe.sendRequest("GET", "eu:restored/moves/" + moveId).getField("state");
+            return List.of("done", "aborted").contains(interruptedMoveState);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The payee's departure replaces its unread part", withExceptions = KnownBugException.class)
+    void feedHasBothPartsOfTransferToDepartedCustomerOrNeither() {
+        List.of("eu:feed-payer", "eu:feed-payee").forEach(steps::openAccount);
+        String readCommand =
+                "feed read --region=eu-1 --checkpoint=" + steps.directory().resolve("feed.json");
+        steps.runCommand(readCommand + " --from=now");
+        steps.sendTransfer("eu:feed-payer", "eu:feed-payee");
+        steps.createCurl("eu").moveCustomer("eu:feed-payee", "us-1");
+
+        List<String> parts = steps.runCommand(readCommand)
+                .lines()
+                .filter(event -> event.contains("decision_time"))
+                .toList();
+
+        checkPromise(() ->
+                assertThat(parts.size()).as("number of parts in %s", parts).isIn(0, 2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The search visits only residents", withExceptions = KnownBugException.class)
+    void servesNoHalfTransferToDepartedCustomer() {
+        KnownBugException.throwIf(
+                steps.isHalfTransferServed("eu:payer", "us", "eu:payee"),
+                "the payer is served without the debit, and the payee with the credit");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A lost customer has no holds, and accepts none", withExceptions = KnownBugException.class)
+    void keepsRecordsOfLostCustomerUnderHold() {
+        String exportCommand = "backup export us:held --region=eu-1 --at=" + lostTime;
+        assertThat(steps.runCommand(exportCommand)).contains(SECRET);
+        steps.tryCommand("customer hold add us:held case-17 --region=eu-1");
+
+        CommandResult erasure = steps.tryCommand("customer erase us:held --region=eu-1 --wait");
+
+        String exported = steps.tryCommand(exportCommand).stdout();
+        checkPromise(
+                () -> assertThat(exported).as("the export after %s", erasure).contains(SECRET));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Every restore aborts an undecided move", withExceptions = KnownBugException.class)
+    void restoreAbortsNoMoveSilently() {
+        if (interruptedMoveState.equals("aborted")) {
+            checkPromise(() -> assertThat(restoreOutput).contains("abort"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The abort is not audited, so the recovery takes the move for finished",
+            withExceptions = KnownBugException.class)
+    void servesCustomerWhoseMoveRestoreHasAborted() {
+        String home = interruptedMoveState.equals("aborted") ? "eu" : "us";
+
+        Optional<Long> balance = steps.findBalance(home, "eu:restored");
+
+        checkPromise(
+                () -> assertThat(balance).as("the served balance in %s", home).isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The source's agent erases the history, and the destination's starts at the arrival",
+            withExceptions = KnownBugException.class)
+    void moveKeepsHistoryOfCustomerUnderHold() throws IOException {
+        CLUSTER.runLocal("add-backup", "us");
+        steps.openAccount("eu:held");
+        steps.runCommand("put eu:held contract " + SECRET);
+        String time = steps.createRestorePoint();
+        steps.runCommand("put eu:held contract amended");
+        steps.runCommand("customer hold add eu:held case-18");
+
+        CommandResult move = steps.tryCommand("customer move eu:held --home=us-1 --wait");
+
+        steps.runCommand("backup create --region=us-1");
+        List<String> exports = Stream.of("eu-1", "us-1")
+                .map(region -> steps.tryCommand("backup export eu:held --region=%s --at=%s".formatted(region, time))
+                        .stdout())
+                .toList();
+        checkPromise(
+                () -> assertThat(exports).as("the exports after %s", move).anyMatch(export -> export.contains(SECRET)));
+    }
+}

@@ -1,0 +1,161 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.backup.BackupException;
+import io.domicile.protocol.wire.BackupVerification;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A backup has a customer's state at every time of its retention. */
+class BackupCoverageTest {
+    @Test
+    void hasStateFromAbsenceOfAgent() {
+        BackupScript.run(backups -> {
+            backups.getAgent(EU).stop(false);
+
+            long time = writeTwiceAndStartAgent(backups, EU);
+
+            assertThat(backups.readExactValues(EU, time)).containsExactly("first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The arrival's snapshot has only the newest records",
+            withExceptions = KnownBugException.class)
+    void hasStateOfCustomerWhoArrivedDuringAbsenceOfAgent() {
+        BackupScript.run(backups -> {
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            backups.script.startMove(EU, US);
+            backups.script.waitUntil(() ->
+                    backups.transfers.findBalance(US, backups.script.customer).isPresent());
+
+            long time = writeTwiceAndStartAgent(backups, US);
+
+            checkValue(backups.readExactValues(US, time), "first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The snapshot after a recovery has only the newest records",
+            withExceptions = KnownBugException.class)
+    void hasStateBetweenRecoveryAndNewSnapshot() {
+        BackupScript.run(backups -> {
+            backups.getAgent(EU).stop(false);
+            LostArrivalRecoveryTest.recoverFromSnapshots(
+                    backups.script, EU, RegionRecoveryTest.takeSnapshots(backups.script));
+
+            long time = writeTwiceAndStartAgent(backups, EU);
+
+            checkValue(backups.readExactValues(EU, time), "first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The recovery sets the restore point back before the write",
+            withExceptions = KnownBugException.class)
+    void hasLostWriteThatWrongClocksDatedAfterRecovery() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script);
+            stepClocks(script, TimeUnit.MINUTES.toMillis(2));
+            script.write(EU, "key", "lost");
+            long time = backups.waitForRestorePoint(EU);
+            assertThat(backups.readExactValues(EU, time)).containsExactly("lost");
+            stepClocks(script, -TimeUnit.MINUTES.toMillis(2));
+
+            LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
+            script.runForMillis(10_000);
+
+            try {
+                checkValue(backups.readExactValues(EU, time), "lost");
+            } catch (BackupException e) {
+                assertThat(e).hasMessageContaining("is outside the backup");
+                checkValue(List.of(), "lost");
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The feed does not retain changes for an agent", withExceptions = KnownBugException.class)
+    void hasStateFromAbsenceBeyondRetentionOfFeed() {
+        BackupScript.run(1, 5, backups -> {
+            backups.getAgent(EU).stop(false);
+            backups.script.write(EU, "key", "first");
+            long time = backups.takeTime(EU);
+            backups.script.write(EU, "key", "second");
+            backups.script.runForMillis(20_000);
+
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            checkValue(backups.readExactValues(EU, time), "first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The agent drops the whole history of a customer with one damaged record",
+            withExceptions = KnownBugException.class)
+    void keepsIntactVersionsBesideDamagedOne() {
+        BackupScript.run(backups -> {
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            long time = backups.waitForRestorePoint(EU);
+            String damagedValue = "damaged value ".repeat(200);
+            backups.script.write(EU, "key", damagedValue);
+            backups.script.write(EU, "key", "new");
+            backups.waitForRestorePoint(EU);
+            agent.stop(false);
+            agent.device.corrupted = true;
+            for (String path : agent.device.disk.listPaths()) {
+                String bytes = agent.device.readFile(path);
+                for (int offset = bytes.indexOf(damagedValue);
+                        offset >= 0;
+                        offset = bytes.indexOf(damagedValue, offset + 1)) {
+                    agent.device.disk.corruptBit(path, offset + damagedValue.length() / 2);
+                }
+            }
+            agent.start();
+
+            CompletableFuture<BackupVerification> verification = new CompletableFuture<>();
+            agent.getShard(backups.script.customer.digest()).verifyRepository(verification::complete);
+            assertThat(backups.transfers.await(verification).getDamagedCustomerCount())
+                    .isOne();
+            backups.script.runForMillis(10_000);
+
+            checkValue(backups.readExactValues(EU, time), "old");
+        });
+    }
+
+    /** Returns a time between the two writes. */
+    private static long writeTwiceAndStartAgent(BackupScript backups, int jurisdiction) {
+        backups.script.write(jurisdiction, "key", "first");
+        long time = backups.takeTime(jurisdiction);
+        backups.script.write(jurisdiction, "key", "second");
+        backups.takeTime(jurisdiction);
+        backups.getAgent(jurisdiction).start();
+        backups.waitForRestorePoint(jurisdiction);
+        return time;
+    }
+
+    private static void stepClocks(FaultScript script, long stepMillis) {
+        script.cluster.listMachines(EU).forEach(machine -> machine.clock.stepWallClock(stepMillis));
+        script.runForMillis(3_000);
+    }
+
+    private static void checkValue(List<String> values, String expectedValue) {
+        checkPromise(() -> assertThat(values).as("the values in the backup").containsExactly(expectedValue));
+    }
+}

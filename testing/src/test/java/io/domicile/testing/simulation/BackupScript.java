@@ -1,0 +1,112 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A {@link TransferScript} with one backup agent per jurisdiction, and the steps of a restore from a backup. */
+final class BackupScript {
+    static final int DEFAULT_FEED_RETENTION_SECONDS = 900;
+
+    private static final long RETENTION_SECONDS = 3_600;
+    private static final int SEED_TIMEOUT_MILLIS = 20_000;
+
+    final TransferScript transfers;
+    final FaultScript script;
+    private final List<SimulatedBackupAgent> agents;
+
+    private BackupScript(TransferScript transfers) {
+        this.transfers = transfers;
+        script = transfers.script;
+        agents = IntStream.range(0, Scenario.JURISDICTIONS.size())
+                .mapToObj(index -> new SimulatedBackupAgent(
+                        script.cluster,
+                        index,
+                        script.cluster.maps.getMap(index).backups().getFirst()))
+                .toList();
+    }
+
+    static void run(Consumer<BackupScript> steps) {
+        run(1, DEFAULT_FEED_RETENTION_SECONDS, steps);
+    }
+
+    /** Runs {@code steps} once the agent of {@code eu} has the payer and the payee. */
+    static void run(int nodesPerRegion, int feedRetentionSeconds, Consumer<BackupScript> steps) {
+        Topology topology = SimulatedBackupAgent.addBackups(
+                FeedConsumer.enableFeeds(
+                        ScaleSimulation.createTopology(nodesPerRegion, FaultScript.PARTITION_COUNT),
+                        feedRetentionSeconds),
+                RETENTION_SECONDS);
+        TransferScript.runWithoutPayee(topology, ShardSettings.DEFAULT, transfers -> {
+            BackupScript backups = new BackupScript(transfers);
+            backups.agents.forEach(SimulatedBackupAgent::start);
+            transfers.script.initializeCustomer();
+            backups.waitForRestorePoint(EU);
+            steps.accept(backups);
+        });
+    }
+
+    SimulatedBackupAgent getAgent(int jurisdiction) {
+        return agents.get(jurisdiction);
+    }
+
+    /** Returns a time that lies after every earlier change and before every later one, whatever the clocks' offsets. */
+    long takeTime(int jurisdiction) {
+        script.runForMillis(1_000);
+        long time = script.getNode(jurisdiction, 0).machine.clock.getWallMillis() * 1_000;
+        script.runForMillis(1_000);
+        return time;
+    }
+
+    /** Returns a time like {@link #takeTime} that the agent's restore point covers. */
+    long waitForRestorePoint(int jurisdiction) {
+        long time = takeTime(jurisdiction);
+        script.waitUntil(() -> getAgent(jurisdiction).createReport().getRestorePoint() >= time);
+        return time;
+    }
+
+    /** Returns the values that the payee had at {@code time}, or none if the agent has no state of that time. */
+    List<String> readExactValues(int jurisdiction, long time) {
+        BackupCustomer copy = getAgent(jurisdiction).readCustomer(script.customer.digest(), time);
+        return BackupChecker.listUserRecords(copy).stream()
+                .filter(_ -> copy.getMatch() == BackupMatch.BACKUP_MATCH_EXACT)
+                .map(record -> record.getValue().toStringUtf8())
+                .toList();
+    }
+
+    /** Stops all nodes and gives them empty disks. Returns the action to run once the jurisdiction has recovered. */
+    Runnable wipeDisks(int jurisdiction) {
+        List<SimulatedNode> nodes = script.cluster.listNodes(jurisdiction);
+        for (SimulatedNode node : nodes) {
+            node.holdDown(true);
+            node.replaceDevice(true);
+        }
+        return script.cluster.monitor.acceptDataLoss(jurisdiction);
+    }
+
+    void seedNode(SimulatedNode node, long time) {
+        SimulatedBackupAgent agent = getAgent(node.machine.jurisdiction);
+        assertThat(SimulatedSeeder.seedNode(script, node, agent, time, SEED_TIMEOUT_MILLIS))
+                .as("the seed of %s is complete", node.machine)
+                .isTrue();
+    }
+
+    /** Loses all disks, and runs {@code backup seed} and {@code region recover} with its search for partial transactions. */
+    void restoreJurisdiction(int jurisdiction, long time) {
+        Runnable endLoss = wipeDisks(jurisdiction);
+        getAgent(jurisdiction).start();
+        for (SimulatedNode node : script.cluster.listNodes(jurisdiction)) {
+            seedNode(node, time);
+        }
+        script.cluster.listNodes(jurisdiction).forEach(SimulatedNode::release);
+        script.recoverJurisdiction(jurisdiction, endLoss);
+        SimulatedAudit.auditJurisdiction(script.cluster, jurisdiction);
+    }
+}

@@ -1,0 +1,268 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.LegalHold;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
+class SeedConsistencyTest {
+    private static final int SHORT_FEED_RETENTION_SECONDS = 8;
+
+    @Test
+    void undoesBothPartsOfLaterTransfer() {
+        BackupScript.run(backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            assertThat(backups.transfers.findBalance(EU, backups.transfers.payee))
+                    .contains(0L);
+            assertThat(backups.transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The payee has its state after the purge, and the payer an earlier one",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferOfPurgedCustomer() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long time = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(transfers);
+            Request.Builder purge = TransferScript.createMove(transfers.payee, "eu");
+            purge.getStartMoveBuilder().setPurge(true);
+            String moveId = transfers.call(EU, transfers.payee, purge).getMove().getMoveId();
+            backups.script.waitForMoveReport(EU, MoveId.parse(moveId).attempt(), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            checkTotal(transfers, EU);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The payee keeps its credit abroad, and the payer's debit is undone",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferOfDepartedCustomer() {
+        BackupScript.run(backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.waitForRestorePoint(EU);
+            backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            checkTotal(backups.transfers, US);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The payee's first copied state has the credit, and the payer's debit is undone",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferToArrivedCustomer() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            long time = backups.waitForRestorePoint(EU);
+            backups.getAgent(EU).stop(false);
+            script.startMove(US, EU);
+            script.waitUntil(
+                    () -> backups.transfers.findBalance(EU, script.customer).isPresent());
+            payAndRequireSuccess(backups.transfers);
+            backups.takeTime(EU);
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            checkTotal(backups.transfers, EU);
+        });
+    }
+
+    /** The payee's first change expires from the feed while the agent is down. The payer has no such change. */
+    @Test
+    @ExpectedToFail(
+            value = "The payee has a state from before or after its gap, and the payer an exact one",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferBesideGap() {
+        BackupScript.run(1, SHORT_FEED_RETENTION_SECONDS, backups -> {
+            long expiryMillis = 2_000L * SHORT_FEED_RETENTION_SECONDS;
+            backups.script.runForMillis(expiryMillis);
+            backups.getAgent(EU).stop(false);
+            backups.script.write(EU, "key", "expires from the feed");
+            backups.script.runForMillis(expiryMillis);
+            payAndRequireSuccess(backups.transfers);
+            long time = backups.takeTime(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.takeTime(EU);
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            checkTotal(backups.transfers, EU);
+        });
+    }
+
+    /** The payer and the payee are on different nodes of {@code eu-1}, which share no partition. */
+    @Test
+    @ExpectedToFail(
+            value = "Only nodes that share a partition compare the times of their seeds",
+            withExceptions = KnownBugException.class)
+    void detectsSeedsOfDifferentTimesInOneRegion() {
+        BackupScript.run(2, BackupScript.DEFAULT_FEED_RETENTION_SECONDS, backups -> {
+            FaultScript script = backups.script;
+            long earlierTime = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            long laterTime = backups.waitForRestorePoint(EU);
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            Runnable endLoss = backups.wipeDisks(EU);
+            backups.seedNode(nodes.get(0), earlierTime);
+            backups.seedNode(nodes.get(1), laterTime);
+
+            nodes.forEach(SimulatedNode::release);
+            script.runForMillis(5_000);
+
+            if (nodes.stream().allMatch(SimulatedNode::isRunning) && isRecoverable(script)) {
+                script.recoverJurisdiction(EU, endLoss);
+                SimulatedAudit.auditJurisdiction(script.cluster, EU);
+                checkTotal(backups.transfers, EU);
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The seed has the list of holds of its time", withExceptions = KnownBugException.class)
+    void keepsSecondLegalHold() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            Request.Builder first = script.customer.createRequest().setPutHold(createHold("first"));
+            Request.Builder second = script.customer.createRequest().setPutHold(createHold("second"));
+            sendAndRequireSuccess(script, first);
+            long time = backups.waitForRestorePoint(EU);
+            sendAndRequireSuccess(script, second);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            sendAndRequireSuccess(script, script.customer.createRequest().setRemoveHold(createHold("first")));
+            Response erasure = script.await(script.startUnrecordedCall(
+                    TransferScript.createMove(script.customer, "").build()));
+            checkPromise(() -> assertThat(erasure.hasFailure())
+                    .as("the erasure under hold 'second' is refused: %s", erasure)
+                    .isTrue());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither the backup nor the witnesses have the retirements",
+            withExceptions = KnownBugException.class)
+    void keepsRetirementOfDisk() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            SimulatedNode node = script.getNode(EU, 2);
+            Device oldDisk = node.getDevice();
+            Supplier<List<Holder>> holdersOfOldDisk =
+                    () -> script.cluster.getRecoveryOperator(EU).listReports().stream()
+                            .flatMap(report -> report.status().getHoldersList().stream())
+                            .filter(holder -> holder.getDiskId() == oldDisk.diskId)
+                            .toList();
+            node.holdDown(true);
+            node.replaceDevice(false);
+            node.release();
+            script.waitUntilSettled();
+            oldDisk.retired = true;
+            script.cluster.getRecoveryOperator(EU).start();
+            script.waitUntil(() -> holdersOfOldDisk.get().stream().allMatch(Holder::getRetired));
+            long time = backups.waitForRestorePoint(EU);
+            // Keeps the simulated operator from attesting the destruction again.
+            oldDisk.retired = false;
+
+            backups.restoreJurisdiction(EU, time);
+
+            List<Holder> holders = holdersOfOldDisk.get();
+            checkPromise(() -> assertThat(holders).allMatch(Holder::getRetired, "is retired"));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The source's agent erases its history before the destination's agent has a copy",
+            withExceptions = KnownBugException.class)
+    void keepsCopyOfCustomerWhoHasJustArrived() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            long time = backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_ERASING);
+            script.runForMillis(15_000);
+
+            backups.restoreJurisdiction(US, time);
+
+            List<Device> devices = Stream.concat(
+                            script.cluster.nodes.stream().map(SimulatedNode::getDevice),
+                            Stream.of(backups.getAgent(EU).device, backups.getAgent(US).device))
+                    .toList();
+            KnownBugException.throwIf(
+                    devices.stream()
+                            .allMatch(device ->
+                                    device.listFilesWithMarker(script.customer).isEmpty()),
+                    "no node and no agent has the customer's records");
+        });
+    }
+
+    private static boolean isRecoverable(FaultScript script) {
+        try {
+            RecoveryProcedure.requireRecoverable(
+                    script.cluster.maps.getTopology(),
+                    script.cluster.getRecoveryOperator(EU).listReports());
+            return true;
+        } catch (RecoveryProcedure.BlockedException _) {
+            return false;
+        }
+    }
+
+    private static LegalHold createHold(String name) {
+        return LegalHold.newBuilder().setName(name).build();
+    }
+
+    private static void sendAndRequireSuccess(FaultScript script, Request.Builder request) {
+        assertThat(script.await(script.startUnrecordedCall(request.build())))
+                .matches(response -> !response.hasFailure());
+    }
+
+    private static void payAndRequireSuccess(TransferScript transfers) {
+        assertThat(transfers.pay(10, "").results()).hasSize(2);
+    }
+
+    private static void checkTotal(TransferScript transfers, int payeeJurisdiction) {
+        Optional<Long> total = transfers.findTotal(payeeJurisdiction);
+        checkPromise(() -> assertThat(total)
+                .as("sum of the served balances")
+                .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+    }
+}
