@@ -75,11 +75,20 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
             components
                     .hybridClock
                     .getMedianClock()
-                    .addPeerSample(peer.getNodeId(), peer.getRegion(), heartbeat.getSentAtWallMillis());
+                    .addPeerSample(
+                            peer.getNodeId(),
+                            peer.getRegion(),
+                            heartbeat.getSentAtWallMillis(),
+                            heartbeat.getReferenceWallMillis());
         }
         if (heartbeat.getNeedsTicks()) {
             components.tickProposer.receivePeerRequest();
         }
+    }
+
+    @Override
+    public long getReferenceWallMillis() {
+        return shard.getComponents().hybridClock.getMedianClock().getSharedReferenceMillis();
     }
 
     @Override

@@ -248,7 +248,9 @@ final class Router {
             } else {
                 calls.failCall(call, failure);
             }
-        } else if (failure.getCode() == FailureCode.FAILURE_CODE_MOVING) {
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_MOVING
+                && (!failure.hasConflict() || call.hasUnknownOutcome)) {
+            // After a conflict, the coordinator releases the locks of the other parts before it waits.
             call.lastFailure = failure;
             backOff(call, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_OVERLOADED) {

@@ -84,7 +84,7 @@ public final class ExpirySweeper {
         firstCleanupMillis = Deadlines.selectEarlier(firstCleanupMillis, customers.pollFirstCleanupMillis());
         if (cursor == null
                 && clock.getRecentMillis() >= nextPassMillis
-                && Deadlines.hasPassed(firstCleanupMillis, medianClock.getWallMillis())) {
+                && Deadlines.hasPassed(firstCleanupMillis, medianClock.getLowerWallMillis())) {
             cursor = Digest.MIN;
             firstCleanupMillis = 0;
         }
@@ -123,7 +123,7 @@ public final class ExpirySweeper {
         if (cursor == null || runningCount >= MAX_RUNNING_COUNT || health.isBacklogged()) {
             return false;
         }
-        long wallMillis = medianClock.getWallMillis();
+        long wallMillis = medianClock.getLowerWallMillis();
         List<Digest> dueDigests = new ArrayList<>();
         int[] headerCount = {0};
         Digest first = cursor;
@@ -164,7 +164,7 @@ public final class ExpirySweeper {
 
         @Override
         protected void tryReads(RecordStore store) {
-            long wallMillis = medianClock.getWallMillis();
+            long wallMillis = medianClock.getLowerWallMillis();
             if (Deadlines.hasPassed(
                     Deadlines.decodeFirstDeadline(customers.getHeader(digest).getFirstDeadlineMillis()), wallMillis)) {
                 expirer.tryReads(digest, afterKey, wallMillis);
@@ -181,7 +181,7 @@ public final class ExpirySweeper {
             } else if (customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals()) {
                 return false;
             }
-            long wallMillis = medianClock.getWallMillis();
+            long wallMillis = medianClock.getLowerWallMillis();
             if (Deadlines.hasPassed(customer.getNextHeader().getFirstDeadlineMillis(), wallMillis)) {
                 ByteString nextKey = expirer.deleteNextBatch(customer, afterKey);
                 if (nextKey != null) {

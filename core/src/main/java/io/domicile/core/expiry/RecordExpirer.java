@@ -22,7 +22,9 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class RecordExpirer {
 
     private final RecordStore store;
     private final Counters counters;
+    private final Set<Digest> trackedDigests = new HashSet<>();
 
     public RecordExpirer(RecordStore store, Counters counters) {
         this.store = store;
@@ -69,6 +72,18 @@ public final class RecordExpirer {
         if (change.getMutationsCount() > 0) {
             proposeChange(customer, change, Completion.IGNORE);
         }
+    }
+
+    /** Makes {@link #hasTrackedDeletion} true until the customer's present proposals have ended. */
+    public void trackDeletion(OwnedCustomer customer) {
+        Digest digest = customer.getDigest();
+        if (trackedDigests.add(digest)) {
+            customer.awaitPending(_ -> trackedDigests.remove(digest));
+        }
+    }
+
+    public boolean hasTrackedDeletion(Digest digest) {
+        return trackedDigests.contains(digest);
     }
 
     /** Returns false if the {@code header} proves that no timer is due at {@code wallMillis}. */
@@ -103,7 +118,7 @@ public final class RecordExpirer {
      */
     @Nullable
     ByteString deleteNextBatch(OwnedCustomer customer, ByteString afterKey) {
-        long wallMillis = customer.getMedianClock().getWallMillis();
+        long wallMillis = customer.getMedianClock().getLowerWallMillis();
         Change.Builder change = customer.createChange();
         DueTimers timers = visitDueTimers(customer.getDigest(), afterKey, wallMillis, timerKey -> {
             ByteString recordKey = timerKey.substring(Timers.RECORD_KEY_OFFSET);
@@ -176,7 +191,7 @@ public final class RecordExpirer {
         long deadlineMillis = customer.readLatestRecord(Slice.copyOf(key), record)
                 ? Deadlines.decodeDeadline(record.getExpiresAtMillis())
                 : 0;
-        if (!Deadlines.hasPassed(deadlineMillis, customer.getMedianClock().getWallMillis())) {
+        if (!Deadlines.hasPassed(deadlineMillis, customer.getMedianClock().getLowerWallMillis())) {
             return 0;
         }
         counters.count(Counter.RECORDS_EXPIRED);

@@ -57,6 +57,9 @@ public final class Heartbeats {
         /** A peer has sent its wall clock, and perhaps a request for ticks. */
         void observeHeartbeat(Peer peer, Heartbeat heartbeat);
 
+        /** Returns the {@code reference_wall_millis} of a heartbeat. */
+        long getReferenceWallMillis();
+
         /** Returns whether this shard has a reader of closed times. */
         boolean needsTicks();
 
@@ -431,6 +434,7 @@ public final class Heartbeats {
                 .setSupportMillis(settings.supportMillis())
                 .setRequestRate(load.getLocalRate())
                 .setBacklogMillis(network.getBacklogMillis(peer.getNodeId()))
+                .setReferenceWallMillis(listener.getReferenceWallMillis())
                 .setNeedsTicks(listener.needsTicks())
                 .setStaleSession(link.staleSession)
                 .addAllEndedLineageIds(peer.getDiskRecord().getEndedLineageIds())

@@ -105,7 +105,9 @@ public final class BorderInbox {
             default -> message.getLocateReply().getHome();
         };
         boolean needsAttempt = message.hasChunk() || message.hasDecision();
-        long commitTime = message.getChunk().getFinalState().getCommitTime();
+        long commitTime = message.hasDecision()
+                ? message.getDecision().getDepartureTime()
+                : message.getChunk().getFinalState().getCommitTime();
         return message.getBodyCase() != BorderMessage.BodyCase.BODY_NOT_SET
                 && Long.compareUnsigned(commitTime, HybridClock.MAX_ADOPTED_TIME) <= 0
                 && message.getDecision().getDecision() != Decision.UNRECOGNIZED

@@ -132,6 +132,8 @@ final class Destination {
                     .clearHintJurisdiction()
                     .clearStream()
                     .clearNextChunk();
+            change.getHeaderBuilder()
+                    .setCommitTime(Math.max(change.getHeader().getCommitTime(), decision.getDepartureTime() + 1));
             Floors.forIncarnation(decision.getIncarnation())
                     .raiseCounters(change.getHeaderBuilder(), placement, clock.getWallMillis());
         } else if (placement.getAttempt() < attempt) {

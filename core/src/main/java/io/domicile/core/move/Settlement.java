@@ -303,6 +303,7 @@ final class Settlement {
                         .setDecision(sentDecision)
                         .setHome(move.getDestinationHome())
                         .setEpoch(move.getEpoch())
+                        .setDepartureTime(move.getDepartureTime())
                         .setIncarnation(move.getIncarnation()));
         sentHome = sentDecision == Decision.DECISION_SETTLE
                 ? move.getDestinationHome()

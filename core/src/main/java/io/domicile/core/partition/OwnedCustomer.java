@@ -7,6 +7,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.MedianClock;
+import io.domicile.core.time.UndecidedClockException;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
@@ -92,7 +93,9 @@ public final class OwnedCustomer implements ExpiryContext {
      */
     @Override
     public long getExpiryCutoffMillis() {
-        return Customers.isServed(getPlacement()) ? getMedianClock().getWallMillis() - waitedMillis : 0;
+        MedianClock clock = getMedianClock();
+        long wallMillis = clock.isDecided() ? clock.getWallMillis() : clock.getUpperWallMillis();
+        return Customers.isServed(getPlacement()) ? wallMillis - waitedMillis : 0;
     }
 
     @Override
@@ -102,6 +105,9 @@ public final class OwnedCustomer implements ExpiryContext {
 
     @Override
     public long getTtlStartMillis() {
+        if (!getMedianClock().isDecided()) {
+            throw new UndecidedClockException();
+        }
         return getMedianClock().getUpperWallMillis();
     }
 

@@ -91,6 +91,11 @@ public abstract class RoutedTask {
     /** The task has waited too long, or too many are waiting. It had no effect. */
     protected abstract void refuse(CustomerHeader header, boolean overloaded);
 
+    /** The customer's changes are held, which lasts as long as a purge rewrites it. Returns false to wait for that. */
+    protected boolean tryRefuseWhileHeld() {
+        return false;
+    }
+
     /** The task needs records that are damaged here, and on every replica if {@code unrepairable}. It had no effect. */
     protected void refuseDamaged(CustomerHeader header, boolean unrepairable) {
         refuse(header, false);

@@ -190,7 +190,9 @@ public final class Router {
         customer.setWaitedMillis(getWaitedMillis(task));
         try {
             if (!customer.tryAcquire(leader)) {
-                return false;
+                return customer.getPartition().hasHeldChanges()
+                        && customer.getPartition().isHeld(task.getDigest())
+                        && task.tryRefuseWhileHeld();
             }
             Damage damage = customers.findDamage(task.digestHigh, task.digestLow);
             if (damage != null && task.needsIntactRecords(customer.getAppliedHeader())) {

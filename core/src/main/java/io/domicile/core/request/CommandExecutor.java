@@ -19,9 +19,11 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.time.UndecidedClockException;
 import io.domicile.core.transaction.AuditExecutor;
 import io.domicile.core.transaction.ControlExecutor;
 import io.domicile.core.transaction.PartExecutor;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.RequestView;
@@ -120,7 +122,9 @@ public final class CommandExecutor {
 
     /** Makes the reads that {@link #execute} will probably make, and ignores their results. */
     void tryReads(RequestView request) {
-        if (request.hasScan()) {
+        if (awaitsDeletion(request)) {
+            return;
+        } else if (request.hasScan()) {
             reads.tryScan(request);
         } else if (request.readsCustomerChanges()) {
             reads.tryCustomerChanges(request);
@@ -140,14 +144,43 @@ public final class CommandExecutor {
 
     /** Answers {@code request}, now or later, or returns false if it must wait for the customer's next change. */
     boolean execute(OwnedCustomer customer, RequestView request, Responder responder) {
+        if (awaitsDeletion(request)) {
+            return false;
+        }
         try {
             return request.computeReadLimit() > 0
                     ? executeWithReadLimit(customer, request, responder)
                     : executeCommand(customer, request, responder);
         } catch (ExpiredRecordException e) {
             expirer.deleteRecords(customer, e.getKeys());
+            if (!customer.getMedianClock().isDecided() && !customer.hasProposals()) {
+                return refuseForClocks(request, responder);
+            }
+            if (request.hasScan() && e.getKeys().size() >= RecordExpirer.MAX_BATCH_SIZE) {
+                request.markAwaitingExpiry();
+                expirer.trackDeletion(customer);
+            }
             return false;
+        } catch (UndecidedClockException _) {
+            return refuseForClocks(request, responder);
         }
+    }
+
+    /** Each change wakes all scans of the customer. Once one has found a whole batch expired, the others need not repeat its reads. */
+    private boolean awaitsDeletion(RequestView request) {
+        return request.isAwaitingExpiry()
+                && expirer.hasTrackedDeletion(new Digest(request.getDigestHigh(), request.getDigestLow()));
+    }
+
+    private boolean refuseForClocks(RequestView request, Responder responder) {
+        counters.count(Counter.OPERATIONS_REFUSED);
+        responses.sendResponse(
+                responder,
+                request.getCallId(),
+                Failures.createUnavailable(
+                        "the request depends on a deadline, but one region is unreachable and the wall clocks of the"
+                                + " other two disagree"));
+        return true;
     }
 
     private boolean executeWithReadLimit(OwnedCustomer customer, RequestView request, Responder responder) {

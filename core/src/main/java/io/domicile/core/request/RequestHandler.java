@@ -461,6 +461,21 @@ public final class RequestHandler {
             return true;
         }
 
+        /** The other parts are locked, and no inquiry could release them. Only a first attempt can fail without a fence. */
+        @Override
+        protected boolean tryRefuseWhileHeld() {
+            if (!request.getPart().hasDecide() || request.getAfterUnknownOutcome()) {
+                return false;
+            }
+            Response.Builder refusal = Failures.create(
+                    FailureCode.FAILURE_CODE_MOVING, "the customer's records are being rewritten or copied");
+            refusal.getFailureBuilder()
+                    .getConflictBuilder()
+                    .setHolder(request.getPart().getId());
+            sendResponse(refusal);
+            return true;
+        }
+
         @Override
         protected void reportNotHosted() {
             sendResponse(Response.newBuilder()

@@ -51,8 +51,7 @@ public final class HybridClock {
 
     /** Returns a time above {@code previousTime} for the next entry that the shard logs. Only that raises the counter. */
     public long computeNextTime(long previousTime) {
-        return Math.max(
-                Math.max(highestTime, previousTime) + 1, TimeUnit.MILLISECONDS.toMicros(medianClock.getWallMillis()));
+        return Math.max(Math.max(highestTime, previousTime) + 1, medianClock.readCommitMicros());
     }
 
     public void observeTime(long time) {

@@ -35,6 +35,10 @@ public final class LocalClock {
         return clock.getWallMillis();
     }
 
+    long getWallMicros() {
+        return clock.getWallMicros();
+    }
+
     /** Returns a time from {@code delayMillis} to twice that in the future. */
     public long drawDeadline(long delayMillis) {
         return getNowMillis() + delayMillis + random.nextLong(delayMillis + 1);

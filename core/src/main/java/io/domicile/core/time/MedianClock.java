@@ -3,11 +3,22 @@ package io.domicile.core.time;
 /**
  * The median wall clock of a jurisdiction's three regions, which one wrong clock cannot move.
  *
- * <p>A sample is as old as its message, and a region counts with its slowest node, so errors make this clock lag. A region
- * without a recent sample counts with the previous median. Between samples, the clock follows the monotonic one.
+ * <p>A sample is as old as its message, and a region counts with its slowest node, so errors make this clock lag. Between samples,
+ * the clock follows the monotonic one.
+ *
+ * <p>While a region is silent, the <em>reference</em> selects one of the other two clocks: the last stable median, of this shard or else
+ * of a peer. If it fits neither, the median stays between them, and deadlines have only bounds.
  */
 public final class MedianClock {
     static final long SAMPLE_LIFETIME_MILLIS = 2_000;
+
+    /** Two clocks within this difference confirm each other. */
+    static final long MAX_DISAGREEMENT_MILLIS = 1_000;
+
+    static final long STABLE_MILLIS = 1_000;
+
+    /** Exceeds the delay of a heartbeat between regions. */
+    private static final long MAX_LAG_MICROS = 100_000;
 
     /** A node's wall clock minus the local monotonic clock. */
     private static final class Sample {
@@ -21,7 +32,19 @@ public final class MedianClock {
     private final int localRegion;
     private final Sample[] samplesByRegion = {new Sample(), new Sample(), new Sample()};
     private long medianOffsetMillis;
-    private int sampledRegionMask;
+    private long lowerOffsetMillis;
+    private long upperOffsetMillis;
+    private boolean hasMedian;
+    private boolean isRegionSilent;
+
+    private long referenceOffsetMillis;
+    private boolean hasReference;
+
+    /** The median at {@link #stableSinceMillis}, near which it has stayed until {@link #agreementMillis}. */
+    private long stableOffsetMillis;
+
+    private long stableSinceMillis;
+    private long agreementMillis;
 
     public MedianClock(LocalClock clock, int localNodeId, int localRegion) {
         this.clock = clock;
@@ -35,35 +58,122 @@ public final class MedianClock {
     }
 
     /**
-     * Returns the start of a time to live. Until all regions have sent a sample, the median can be that of one slow clock, so it is
-     * the fastest known clock instead.
+     * Returns the local wall clock in microseconds if the median's lag explains its lead, and otherwise the median. With correct clocks, a
+     * change is then never dated before its request was sent.
      */
-    public long getUpperWallMillis() {
-        if (sampledRegionMask == (1 << samplesByRegion.length) - 1) {
-            return getWallMillis();
-        }
-        long wallMillis = clock.getWallMillis();
-        for (Sample sample : samplesByRegion) {
-            wallMillis = Math.max(wallMillis, clock.getRecentMillis() + sample.offsetMillis);
-        }
-        return wallMillis;
+    public long readCommitMicros() {
+        long medianMicros = getWallMillis() * 1_000;
+        long localMicros = clock.getWallMicros();
+        return localMicros > medianMicros && localMicros - medianMicros <= MAX_LAG_MICROS ? localMicros : medianMicros;
     }
 
-    /** Notes that a peer's wall clock has shown {@code wallMillis}, and samples the local one. */
-    public void addPeerSample(int nodeId, int region, long wallMillis) {
+    /** Returns the time up to which deadlines have certainly passed. */
+    public long getLowerWallMillis() {
+        return clock.getRecentMillis() + lowerOffsetMillis;
+    }
+
+    /** Returns the start of a time to live. No deadline after it has passed. */
+    public long getUpperWallMillis() {
+        return hasMedian ? clock.getRecentMillis() + upperOffsetMillis : clock.getWallMillis();
+    }
+
+    /** Returns false if only two clocks are known, they disagree, and no reference says which is right. The bounds are then far apart. */
+    public boolean isDecided() {
+        return hasMedian && upperOffsetMillis - lowerOffsetMillis <= MAX_DISAGREEMENT_MILLIS;
+    }
+
+    /** Returns the reference as a wall time if a peer may need it, because a region is silent. Otherwise returns 0. */
+    public long getSharedReferenceMillis() {
+        return hasReference && isRegionSilent ? clock.getRecentMillis() + referenceOffsetMillis : 0;
+    }
+
+    /**
+     * Notes that a peer's wall clock has shown {@code wallMillis}, and samples the local one.
+     *
+     * @param referenceMillis the peer's {@link #getSharedReferenceMillis}
+     */
+    public void addPeerSample(int nodeId, int region, long wallMillis, long referenceMillis) {
         long localWallMillis = clock.getWallMillis();
         // It is read last, so that a pause between the readings makes the local sample lag.
         long nowMillis = clock.getNowMillis();
         addSample(localNodeId, localRegion, localWallMillis, nowMillis);
         addSample(nodeId, region, wallMillis, nowMillis);
-        long first = getOffsetMillis(0, nowMillis);
-        long second = getOffsetMillis(1, nowMillis);
-        medianOffsetMillis =
-                Math.clamp(getOffsetMillis(2, nowMillis), Math.min(first, second), Math.max(first, second));
+        int liveCount = 0;
+        long sumMillis = 0;
+        long minMillis = Long.MAX_VALUE;
+        long maxMillis = Long.MIN_VALUE;
+        for (Sample sample : samplesByRegion) {
+            if (nowMillis < sample.expiryMillis) {
+                liveCount++;
+                sumMillis += sample.offsetMillis;
+                minMillis = Math.min(minMillis, sample.offsetMillis);
+                maxMillis = Math.max(maxMillis, sample.offsetMillis);
+            }
+        }
+        isRegionSilent = liveCount < samplesByRegion.length;
+        if (!isRegionSilent) {
+            setMedian(sumMillis - minMillis - maxMillis);
+            observeAgreement(nowMillis);
+        } else if (liveCount > 1) {
+            combineTwoClocks(minMillis, maxMillis, referenceMillis, nowMillis);
+        }
+    }
+
+    private void combineTwoClocks(long minMillis, long maxMillis, long peerReferenceMillis, long nowMillis) {
+        boolean isReferenceConfirmed = hasReference && isNearEither(referenceOffsetMillis, minMillis, maxMillis);
+        long thirdMillis = isReferenceConfirmed ? referenceOffsetMillis : medianOffsetMillis;
+        // A peer's reference is as old as its sample, so it only selects a clock, and becomes the local reference only
+        // by lasting.
+        if (!isReferenceConfirmed
+                && peerReferenceMillis != 0
+                && isNearEither(peerReferenceMillis - nowMillis, minMillis, maxMillis)) {
+            isReferenceConfirmed = true;
+            thirdMillis = peerReferenceMillis - nowMillis;
+        }
+        setMedian(Math.clamp(thirdMillis, minMillis, maxMillis));
+        if (isNear(minMillis, maxMillis)) {
+            upperOffsetMillis = maxMillis;
+        } else if (isReferenceConfirmed) {
+            // The median follows the clock itself, or the drift of the monotonic clock would outdate the reference.
+            setMedian(thirdMillis - minMillis < maxMillis - thirdMillis ? minMillis : maxMillis);
+        } else {
+            lowerOffsetMillis = minMillis;
+            upperOffsetMillis = maxMillis;
+            return;
+        }
+        observeAgreement(nowMillis);
+    }
+
+    private void setMedian(long offsetMillis) {
+        hasMedian = true;
+        medianOffsetMillis = offsetMillis;
+        lowerOffsetMillis = offsetMillis;
+        upperOffsetMillis = offsetMillis;
+    }
+
+    /** Makes the median the reference once it has been stable, which the heartbeats that a pause has delayed are not. */
+    private void observeAgreement(long nowMillis) {
+        if (!isNear(medianOffsetMillis, stableOffsetMillis) || nowMillis - agreementMillis >= SAMPLE_LIFETIME_MILLIS) {
+            stableOffsetMillis = medianOffsetMillis;
+            stableSinceMillis = nowMillis;
+        } else if (nowMillis - stableSinceMillis >= STABLE_MILLIS) {
+            hasReference = true;
+            referenceOffsetMillis = medianOffsetMillis;
+            stableOffsetMillis = medianOffsetMillis;
+            stableSinceMillis = nowMillis;
+        }
+        agreementMillis = nowMillis;
+    }
+
+    private static boolean isNearEither(long offsetMillis, long minMillis, long maxMillis) {
+        return isNear(offsetMillis, minMillis) || isNear(offsetMillis, maxMillis);
+    }
+
+    private static boolean isNear(long offsetMillis, long otherMillis) {
+        return Math.abs(offsetMillis - otherMillis) <= MAX_DISAGREEMENT_MILLIS;
     }
 
     private void addSample(int nodeId, int region, long wallMillis, long nowMillis) {
-        sampledRegionMask |= 1 << region;
         Sample sample = samplesByRegion[region];
         long offsetMillis = wallMillis - nowMillis;
         if (nodeId == sample.nodeId || offsetMillis < sample.offsetMillis || nowMillis >= sample.expiryMillis) {
@@ -71,10 +181,5 @@ public final class MedianClock {
             sample.offsetMillis = offsetMillis;
             sample.expiryMillis = nowMillis + SAMPLE_LIFETIME_MILLIS;
         }
-    }
-
-    private long getOffsetMillis(int region, long nowMillis) {
-        Sample sample = samplesByRegion[region];
-        return nowMillis < sample.expiryMillis ? sample.offsetMillis : medianOffsetMillis;
     }
 }

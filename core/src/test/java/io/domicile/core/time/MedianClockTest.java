@@ -58,7 +58,7 @@ class MedianClockTest implements Clock {
 
     /** Returns the error of the median afterwards. */
     private long addSample(int nodeId, int region, long errorMillis) {
-        clock.addPeerSample(nodeId, region, START_MILLIS + elapsedMillis + errorMillis);
+        clock.addPeerSample(nodeId, region, START_MILLIS + elapsedMillis + errorMillis, 0);
         return clock.getWallMillis() - START_MILLIS - elapsedMillis;
     }
 }

@@ -90,6 +90,7 @@ public final class RequestView {
     private int maxReadBytes;
     private boolean limitsReplay;
     private long remainingMillis = Long.MAX_VALUE;
+    private boolean isAwaitingExpiry;
     private @Nullable Request message;
 
     public static RequestView copyOf(Request request) {
@@ -158,6 +159,7 @@ public final class RequestView {
         maxReadBytes = 0;
         limitsReplay = false;
         remainingMillis = Long.MAX_VALUE;
+        isAwaitingExpiry = false;
         message = null;
     }
 
@@ -266,6 +268,15 @@ public final class RequestView {
 
     public void setRemainingMillis(long remainingMillis) {
         this.remainingMillis = remainingMillis;
+    }
+
+    /** Notes that the shard has found many expired records in the request's range. A copy does not have the mark. */
+    public void markAwaitingExpiry() {
+        isAwaitingExpiry = true;
+    }
+
+    public boolean isAwaitingExpiry() {
+        return isAwaitingExpiry;
     }
 
     public boolean isForCatalog() {

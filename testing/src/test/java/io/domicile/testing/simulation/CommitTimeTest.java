@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.Customers;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,17 +48,17 @@ class CommitTimeTest {
         REHOME_BY_COPY(
                 CommitTimeTest::rehomeAcrossCutLink,
                 new Edit("core.runtime.HybridClock", "Math.max(highestTime, previousTime)", "highestTime")),
-        ARRIVAL(CommitTimeTest::moveAbroad, new Edit("core.move.ChunkStager", "finalState.getCommitTime()", "0")),
+        ARRIVAL(CommitTimeTest::moveAbroad, new Edit("core.move.ChunkStager", "finalState.getCommitTime()", "0"), new Edit("core.move.Destination", "decision.getDepartureTime()", "0")),
         RECOVERY(
                 CommitTimeTest::recoverFromOneRegion,
                 new Edit("core.partition.Partition", "return stamped.build();", "return change;"));
 
         private final Consumer<FaultScript> steps;
-        private final Edit bug;
+        private final List<Edit> edits;
 
-        Event(Consumer<FaultScript> steps, Edit bug) {
+        Event(Consumer<FaultScript> steps, Edit... edits) {
             this.steps = steps;
-            this.bug = bug;
+            this.edits = List.of(edits);
         }
 
         void runScript() {
@@ -95,7 +97,7 @@ class CommitTimeTest {
     @ParameterizedTest
     @EnumSource
     void findsPlantedBug(Event event, @TempDir Path workDirectory) throws IOException, ReflectiveOperationException {
-        assertThat(MutatedProduct.createRunner(EventRunner.class, List.of(event.bug), workDirectory)
+        assertThat(MutatedProduct.createRunner(EventRunner.class, event.edits, workDirectory)
                         .apply(event.ordinal()))
                 .isEqualTo(Invariant.COMMIT_TIME.name());
     }
@@ -113,6 +115,53 @@ class CommitTimeTest {
             script.runForMillis(10_000);
             assertThat(writeAndGetCommitMillis(script))
                     .isCloseTo(getCorrectWallMillis(script), within(TOLERANCE_MILLIS));
+        });
+    }
+
+    @Test
+    void changeIsNotDatedBeforeItsRequestIfTheClocksAreCorrect() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            long wallMillis = nodes.stream()
+                    .mapToLong(node -> node.machine.clock.getWallMillis())
+                    .max()
+                    .orElseThrow();
+            nodes.forEach(node -> node.machine.clock.stepWallClock(wallMillis - node.machine.clock.getWallMillis()));
+            for (SimulatedNode leader : nodes) {
+                script.call(EU, script.createRehome(leader.machine.region));
+                script.runForMillis(3_000);
+                long sentMillis = leader.machine.clock.getWallMillis();
+
+                assertThat(script.await(script.askNodeWithNewId(leader, script.createPut("other", "new").toBuilder()))
+                                .hasTransaction())
+                        .isTrue();
+
+                assertThat(MICROSECONDS.toMillis(script.cluster
+                                .monitor
+                                .getTracker(script.customer)
+                                .getLatestHeader(EU)
+                                .getCommitTime()))
+                        .isBetween(sentMillis, leader.machine.clock.getWallMillis());
+            }
+        });
+    }
+
+    @Test
+    void arrivalFollowsDepartureFromJurisdictionWithFastClocks() {
+        FaultScript.run(script -> {
+            PlacementTracker tracker = script.cluster.monitor.getTracker(script.customer);
+            script.cluster.listNodes(EU).forEach(node -> node.machine.clock.stepWallClock(5_000));
+            script.runForMillis(500);
+
+            script.startMove(EU, US);
+            script.waitUntil(
+                    () -> tracker.getLatestHeader(US) != null && Customers.isResident(tracker.getLatestHeader(US)));
+
+            assertThat(tracker.getLatestHeader(US).getCommitTime())
+                    .isGreaterThan(tracker.getLatestHeader(EU)
+                            .getPlacement()
+                            .getMoves(0)
+                            .getDepartureTime());
         });
     }
 

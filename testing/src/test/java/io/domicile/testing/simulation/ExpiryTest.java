@@ -54,8 +54,8 @@ class ExpiryTest {
                 "late",
                 new Edit(
                         "core.time.MedianClock",
-                        "if (sampledRegionMask == (1 << samplesByRegion.length) - 1)",
-                        "if (false)"));
+                        "hasMedian ? clock.getRecentMillis() + upperOffsetMillis : clock.getWallMillis()",
+                        "Math.max(getWallMillis(), clock.getWallMillis())"));
 
         final String expectedResult;
         final transient Edit edit;
