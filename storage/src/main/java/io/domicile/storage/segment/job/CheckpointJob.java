@@ -66,8 +66,9 @@ public final class CheckpointJob implements Job {
         if (current == null) {
             return 1;
         }
+        // Both totals are estimates, so either fraction can exceed 1.
         double customerFraction = (double) flushedCount / Math.max(1, current.customerCount);
-        return Math.clamp((double) flushedBytes / Math.max(1, current.dirtyBytes), customerFraction, 1);
+        return Math.min(1, Math.max((double) flushedBytes / Math.max(1, current.dirtyBytes), customerFraction));
     }
 
     /** Another job could retire extents that the last commit still needs, and the eraser would overwrite them. */
