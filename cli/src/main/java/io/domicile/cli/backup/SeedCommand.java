@@ -91,11 +91,12 @@ final class SeedCommand {
     }
 
     /** The agent refuses a time that any partition lacks, before the data directory is bound to it. */
-    private static void requireTime(BackupClient backup, Topology topology, long time) {
+    private void requireTime(BackupClient backup, Topology topology, long time) {
         for (int partition = 0; partition < topology.partitionCount(); partition++) {
             Digest first = topology.getFirstDigest(partition);
             var _ = backup.requestPage(BackupQuery.newBuilder()
                             .setTime(time)
+                            .setIsWallTime(requestedTime != null)
                             .setDigestHigh(first.high())
                             .setDigestLow(first.low())
                             .setLastDigestHigh(first.high())

@@ -70,6 +70,7 @@ final class BackupReader implements AutoCloseable {
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
         Iterator<BackupCustomer> parts = agent.client.readCustomers(BackupQuery.newBuilder()
                 .setTime(agent.time)
+                .setIsWallTime(time != null)
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setLastDigestHigh(digest.high())

@@ -167,6 +167,9 @@ public final class BackupShard {
                                     HybridTimes.formatTime(progress.getEarliestTime()),
                                     HybridTimes.formatTime(progress.getRestorePoint())));
         }
+        if (query.getIsWallTime()) {
+            TimeJumps.requireOutsideJumps(progress, query.getTime());
+        }
         Digest last = Collections.min(List.of(
                 new Digest(query.getLastDigestHigh(), query.getLastDigestLow()),
                 topology.getLastDigest(progress.getPartition())));

@@ -262,6 +262,7 @@ final class PartitionFollower {
             progress = SnapshotRenewal.continueAt(progress, first);
         }
         if (page.getEndsWindow()) {
+            progress = TimeJumps.recordWindow(progress, page);
             boolean hasAdvanced = finishWindow(page.getWindow());
             isRenewalDue = hasAdvanced && progress.hasRenewalPosition() && page.getHasEveryChange();
         } else {

@@ -26,6 +26,7 @@ import io.domicile.protocol.wire.Redirect;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +168,11 @@ public final class FeedService {
                 return null;
             }
             ChangePage.Builder page = readPage(command, partition, frontier);
+            if (page != null && command.hasBackup()) {
+                // The median lags after a pause, which must not look like a jump of the commit times.
+                long medianMillis = partition.getHybridClock().getMedianClock().getUpperWallMillis();
+                page.setWallTime(TimeUnit.MILLISECONDS.toMicros(Math.max(medianMillis, clock.getWallMillis())));
+            }
             return page != null
                     ? Response.newBuilder().setChangePage(page)
                     : reportIfOverdue(partition, "could not load or repair a customer in time");

@@ -325,7 +325,7 @@ class BackupHistoryTest {
     }
 
     /** Runs {@code steps} with the agent of {@code eu}, before the customer exists. */
-    private static void runWithoutChecker(BiConsumer<FaultScript, SimulatedBackupAgent> steps) {
+    static void runWithoutChecker(BiConsumer<FaultScript, SimulatedBackupAgent> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
                 FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), 900), HOUR_SECONDS);
         FaultScript.runWithoutCustomer(topology, SMALL_PAGES, script -> {
@@ -368,7 +368,7 @@ class BackupHistoryTest {
     }
 
     /** Returns the first restore point after the present time. */
-    private static long awaitNewRestorePoint(FaultScript script, SimulatedBackupAgent agent) {
+    static long awaitNewRestorePoint(FaultScript script, SimulatedBackupAgent agent) {
         long time = TimeUnit.MILLISECONDS.toMicros(agent.device.machine.clock.getWallMillis() + 100);
         script.waitUntil(() -> agent.createReport().getRestorePoint() > time);
         return agent.createReport().getRestorePoint();

@@ -48,7 +48,10 @@ class CommitTimeTest {
         REHOME_BY_COPY(
                 CommitTimeTest::rehomeAcrossCutLink,
                 new Edit("core.runtime.HybridClock", "Math.max(highestTime, previousTime)", "highestTime")),
-        ARRIVAL(CommitTimeTest::moveAbroad, new Edit("core.move.ChunkStager", "finalState.getCommitTime()", "0"), new Edit("core.move.Destination", "decision.getDepartureTime()", "0")),
+        ARRIVAL(
+                CommitTimeTest::moveAbroad,
+                new Edit("core.move.ChunkStager", "finalState.getCommitTime()", "0"),
+                new Edit("core.move.Destination", "decision.getDepartureTime()", "0")),
         RECOVERY(
                 CommitTimeTest::recoverFromOneRegion,
                 new Edit("core.partition.Partition", "return stamped.build();", "return change;"));

@@ -57,7 +57,7 @@ final class SimulatedBackupAgent {
 
     private final Cluster cluster;
     private final Environment environment;
-    private final Machine machine;
+    final Machine machine;
     private final SplittableRandom random;
     private final List<BackupShard> shards = new ArrayList<>();
     private final List<RecordStore> stores = new ArrayList<>();

@@ -1,0 +1,67 @@
+package io.domicile.core.backup;
+
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.TimeJump;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The periods over which a partition's commit times have jumped ahead of its clocks, as after the arrival of a customer from a
+ * jurisdiction with fast ones. The writes of such a period all have times after its end, so the state at a wall time in it is unknown.
+ */
+final class TimeJumps {
+    private static final long MIN_JUMP_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    /** The first restore point after a jump is the lowest of all partitions, so it can precede this partition's first window. */
+    private static final long END_MARGIN_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private static final int MAX_JUMP_COUNT = 4;
+
+    private TimeJumps() {}
+
+    /** Returns {@code progress} with the jump of the window that {@code page} ends, if any, and without jumps before the retention. */
+    static PartitionProgress recordWindow(PartitionProgress progress, ChangePage page) {
+        long fromTime = progress.getPosition().getFromTime();
+        long startTime = fromTime != 0 ? fromTime : progress.getPreviousFromTime();
+        long endTime = page.getWindow().getEndTime();
+        List<TimeJump> jumps = new ArrayList<>(progress.getTimeJumpsList());
+        jumps.removeIf(jump -> jump.getEndTime() <= progress.getEarliestTime());
+        // A recovery can discard the history whose times were ahead.
+        jumps.replaceAll(jump -> jump.toBuilder()
+                .setEndTime(Math.min(jump.getEndTime(), endTime))
+                .build());
+        if (startTime != 0
+                && page.getWallTime() != 0
+                && endTime - Math.max(startTime, page.getWallTime()) > MIN_JUMP_MICROS) {
+            TimeJump.Builder jump =
+                    TimeJump.newBuilder().setStartTime(startTime).setEndTime(endTime - END_MARGIN_MICROS);
+            if (jumps.size() == MAX_JUMP_COUNT) {
+                TimeJump last = jumps.removeLast();
+                jump.setStartTime(Math.min(startTime, last.getStartTime()))
+                        .setEndTime(Math.max(jump.getEndTime(), last.getEndTime()));
+            }
+            jumps.add(jump.build());
+        }
+        return progress.toBuilder().clearTimeJumps().addAllTimeJumps(jumps).build();
+    }
+
+    /** Throws {@link BackupException} if {@code wallTime} is inside a jump. */
+    static void requireOutsideJumps(PartitionProgress progress, long wallTime) {
+        for (TimeJump jump : progress.getTimeJumpsList()) {
+            if (wallTime > jump.getStartTime() && wallTime < jump.getEndTime()) {
+                throw new BackupException(
+                        FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                        ("the state at %s is unknown, because wrong clocks have made commit times jump from %s to %s; give a time"
+                                        + " before that, or a later restore point or commit time")
+                                .formatted(
+                                        HybridTimes.formatTime(wallTime),
+                                        HybridTimes.formatTime(jump.getStartTime()),
+                                        HybridTimes.formatTime(jump.getEndTime())));
+            }
+        }
+    }
+}
