@@ -213,6 +213,12 @@ public interface RecordStore extends AutoCloseable {
     void setRetainsDeletions(boolean retainsDeletions);
 
     /**
+     * Makes the store reclaim dead and overwritten data without {@link #hasCapacity}, at a higher cost per byte. It keeps one more
+     * spare file for that. The call precedes every change.
+     */
+    default void reclaimSpaceWhenFull() {}
+
+    /**
      * Atomically sets the header and applies the mutations, in order. The header of the view is the customer's whole
      * header. A change that raises the generation is always {@link ChangeView#isClear}.
      */

@@ -34,11 +34,15 @@ public final class BackupShard {
     private static final Logger LOG = LoggerFactory.getLogger(BackupShard.class);
     private static final int MAX_OPEN_REQUEST_COUNT = 16;
 
+    /** On a full volume, the unsaved deletions of the cleaner must fit into the store's reserve. */
+    private static final long MAX_CLEANER_DIRTY_BYTES = 4 << 20;
+
     private final AgentSettings settings;
     private final LocalClock clock;
     private final Topology topology;
     private final RecordStore store;
     private final Repository repository;
+    private final RestorePoints restorePoints;
     private final ClusterAccess cluster;
     private final ErasurePoller erasures;
     private final HistoryRewriter rewriter;
@@ -63,16 +67,19 @@ public final class BackupShard {
             AgentSettings settings,
             LocalClock clock,
             RecordStore store,
+            RestorePoints restorePoints,
             ClusterAccess cluster,
             BackgroundSigner signer,
             Volume volume) {
         this.settings = settings;
         this.clock = clock;
         this.store = store;
+        this.restorePoints = restorePoints;
         this.cluster = cluster;
         topology = cluster.getTopology();
         repository = new Repository(store);
         store.setRetainsDeletions(false);
+        store.reclaimSpaceWhenFull();
         writtenState = readState();
         IntStream.range(0, topology.partitionCount())
                 .filter(partition -> topology.getShard(partition) == settings.shardIndex())
@@ -80,8 +87,8 @@ public final class BackupShard {
                         partition,
                         PartitionProgress.newBuilder().setPartition(partition).build()));
         publishState(writtenState);
-        durableProgress.forEach((partition, progress) ->
-                followers.put(partition, new PartitionFollower(settings, clock, repository, topology, progress)));
+        durableProgress.forEach((partition, progress) -> followers.put(
+                partition, new PartitionFollower(settings, clock, repository, restorePoints, topology, progress)));
         idleFollowers.addAll(followers.values());
         cleaning = new CleaningPass(
                 settings,
@@ -125,7 +132,8 @@ public final class BackupShard {
     public boolean runBackgroundStep() {
         return forgottenCustomers.runStep()
                 || followers.values().stream().anyMatch(PartitionFollower::runBackgroundStep)
-                || (acceptsChanges() && (rewriter.runStep() || cleaning.runStep()));
+                || (acceptsChanges() && rewriter.runStep())
+                || (acceptsDeletions() && cleaning.runStep());
     }
 
     /** Returns whether a node has said that the operator has retired this repository. The host then stops. */
@@ -235,11 +243,19 @@ public final class BackupShard {
         return store.getDirtyBytes() < 2 * settings.checkpointBytes() && store.hasCapacity();
     }
 
+    private boolean acceptsDeletions() {
+        return acceptsChanges()
+                || store.getDirtyBytes() < Math.min(settings.checkpointBytes(), MAX_CLEANER_DIRTY_BYTES);
+    }
+
     private void startCheckpointIfDue() {
         if (!isCheckpointing
                 && (clock.getNowMillis() >= nextCheckpointMillis
                         || store.getDirtyBytes() >= settings.checkpointBytes())) {
             nextCheckpointMillis = clock.getNowMillis() + settings.checkpointMillis();
+            if (!store.hasCapacity()) {
+                followers.values().forEach(PartitionFollower::expireHistory);
+            }
             runCheckpoint(() -> runCheckpoint(() -> {}));
         }
     }
@@ -262,6 +278,12 @@ public final class BackupShard {
 
     private void publishState(RepositoryState state) {
         state.getPartitionsList().forEach(progress -> durableProgress.put(progress.getPartition(), progress));
+        restorePoints.setShardTime(
+                settings.shardIndex(),
+                durableProgress.values().stream()
+                        .mapToLong(PartitionProgress::getRestorePoint)
+                        .min()
+                        .orElseThrow());
     }
 
     private String findProblem() {

@@ -23,6 +23,7 @@ final class PartitionFollower {
     private final AgentSettings settings;
     private final LocalClock clock;
     private final Repository repository;
+    private final RestorePoints restorePoints;
     private final Digest first;
     private final RepairQueue repairs;
 
@@ -47,11 +48,13 @@ final class PartitionFollower {
             AgentSettings settings,
             LocalClock clock,
             Repository repository,
+            RestorePoints restorePoints,
             Topology topology,
             PartitionProgress start) {
         this.settings = settings;
         this.clock = clock;
         this.repository = repository;
+        this.restorePoints = restorePoints;
         first = topology.getFirstDigest(start.getPartition());
         repairs = new RepairQueue(repository, first, topology.getLastDigest(start.getPartition()));
         Digest.joinHalves(start.getRepairDigestsList()).forEach(repairs::requestRepair);
@@ -81,6 +84,16 @@ final class PartitionFollower {
 
     void requestRepair(Digest digest) {
         repairs.requestRepair(digest);
+    }
+
+    /** Gives up the times before the retention by this clock alone, up to the agent's restore point, which cannot advance without space. */
+    void expireHistory() {
+        long horizonTime = Math.min(
+                subtractRetention(getWallTime()),
+                Math.min(progress.getRestorePoint(), restorePoints.computeLowestTime()));
+        if (horizonTime > progress.getEarliestTime()) {
+            progress = progress.toBuilder().setEarliestTime(horizonTime).build();
+        }
     }
 
     /** Returns whether it has done a step. */
@@ -332,10 +345,18 @@ final class PartitionFollower {
             next.setRestorePoint(next.getResolvedTime());
         }
         // Neither this clock nor those of the nodes can shorten the retention alone.
-        long nowTime = Math.min(next.getRestorePoint(), TimeUnit.MILLISECONDS.toMicros(clock.getWallMillis()));
+        long restorePoint = Math.min(next.getRestorePoint(), restorePoints.computeLowestTime());
         next.setEarliestTime(Math.max(
                 Math.min(next.getEarliestTime(), next.getPosition().getFromTime()),
-                nowTime - TimeUnit.SECONDS.toMicros(settings.backup().retentionSeconds())));
+                subtractRetention(Math.min(restorePoint, getWallTime()))));
+    }
+
+    private long getWallTime() {
+        return TimeUnit.MILLISECONDS.toMicros(clock.getWallMillis());
+    }
+
+    private long subtractRetention(long time) {
+        return time - TimeUnit.SECONDS.toMicros(settings.backup().retentionSeconds());
     }
 
     private static ReadChanges removeKey(ReadChanges position) {

@@ -7,6 +7,7 @@ import io.domicile.core.backup.AgentSettings;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupShard;
 import io.domicile.core.backup.ClusterAccess;
+import io.domicile.core.backup.RestorePoints;
 import io.domicile.core.host.Signer;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.time.LocalClock;
@@ -57,6 +58,7 @@ final class AgentShard implements ClusterAccess {
             Topology.Backup backup,
             DomicileClient client,
             Signer signer,
+            RestorePoints restorePoints,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         this.index = index;
@@ -78,6 +80,7 @@ final class AgentShard implements ClusterAccess {
                         Math.min(MAX_CHECKPOINT_BYTES, memory.heapBytes() / CHECKPOINT_HEAP_DIVISOR)),
                 new LocalClock(Clock.SYSTEM, new SplittableRandom()),
                 SegmentStore.open(disk, storeSettings.withCacheBytes(storeSettings.cacheBytes(), 0)),
+                restorePoints,
                 this,
                 new BackgroundSigner(signer, disk.openQueue("signing")),
                 VolumeInspector.inspectVolume(directory).createVolume());

@@ -3,6 +3,7 @@ package io.domicile.server.backup;
 import io.domicile.client.DomicileClient;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupShard;
+import io.domicile.core.backup.RestorePoints;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -98,8 +99,9 @@ public final class BackupAgent {
                 .build()) {
             RepositoryCheck check = new RepositoryCheck(files);
             check.requireOriginalFiles(storedTopology.shardCount());
+            RestorePoints restorePoints = new RestorePoints(storedTopology.shardCount());
             for (int index = 0; index < storedTopology.shardCount(); index++) {
-                shards.add(openShard(index, backup, client));
+                shards.add(openShard(index, backup, client, restorePoints));
             }
             check.recordFirstStart();
             AgentAuthorizer authorizer = new AgentAuthorizer(credentials.getTls(), client);
@@ -154,9 +156,10 @@ public final class BackupAgent {
         }
     }
 
-    private AgentShard openShard(int index, Topology.Backup backup, DomicileClient client) throws IOException {
+    private AgentShard openShard(int index, Topology.Backup backup, DomicileClient client, RestorePoints restorePoints)
+            throws IOException {
         try {
-            return new AgentShard(index, files, backup, client, credentials, FatalErrors::haltProcess);
+            return new AgentShard(index, files, backup, client, credentials, restorePoints, FatalErrors::haltProcess);
         } catch (BackupException e) {
             throw new IOException(
                     files.findStoreDirectory(index) + ": " + e.getMessage()

@@ -386,6 +386,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public void reclaimSpaceWhenFull() {
+        storage.space().reserveCleaningSpare();
+    }
+
+    @Override
     public boolean acceptsDelta(Digest digest) {
         return writer.acceptsDelta(digest);
     }

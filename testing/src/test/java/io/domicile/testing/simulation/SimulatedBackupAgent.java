@@ -9,9 +9,11 @@ import io.domicile.client.internal.ShardAddress;
 import io.domicile.core.backup.AgentSettings;
 import io.domicile.core.backup.BackupShard;
 import io.domicile.core.backup.ClusterAccess;
+import io.domicile.core.backup.RestorePoints;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupPage;
@@ -48,6 +50,9 @@ final class SimulatedBackupAgent {
     final List<Runnable> heldPages = new ArrayList<>();
     boolean holdsPagesWithEvents;
     boolean runsBackgroundSteps = true;
+
+    /** The feed of this partition answers no request, as without a quorum. */
+    int stalledPartition = -1;
 
     /** Sees each page of the feed, and may alter it. */
     UnaryOperator<ChangePage> pageEditor = UnaryOperator.identity();
@@ -166,6 +171,8 @@ final class SimulatedBackupAgent {
         }
         environment.trace(TraceLevel.EVENTS, () -> backup.name() + " starts");
         client = new SimulatedClient(cluster, machine, device.topology, random.split());
+        RestorePoints restorePoints =
+                new RestorePoints(cluster.scenario.topology().shardCount());
         for (int index = 0; index < cluster.scenario.topology().shardCount(); index++) {
             ShardHost host = new ShardHost(client, index);
             Disk disk = new ObservedDisk(
@@ -188,6 +195,7 @@ final class SimulatedBackupAgent {
                     settings,
                     new LocalClock(machine.clock, random.split()),
                     stores.getLast(),
+                    restorePoints,
                     host,
                     new BackgroundSigner(signer, disk.openQueue("signing")),
                     SimulatedSigner.IN_PLACE_VOLUME));
@@ -264,6 +272,9 @@ final class SimulatedBackupAgent {
 
         @Override
         public void sendToPartition(Request request, Consumer<Response> receiver) {
+            if (device.topology.getPartition(Requests.getDigest(request)) == stalledPartition) {
+                return;
+            }
             processClient.submit(request, null, response -> {
                 Response edited = response.hasChangePage()
                         ? response.toBuilder()

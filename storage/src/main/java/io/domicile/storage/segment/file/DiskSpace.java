@@ -26,6 +26,7 @@ public final class DiskSpace {
     private long measuredByteCount;
 
     private long measuredNanos;
+    private boolean hasCleaningSpare;
 
     /** The least free space for which a job waits, or {@link Long#MAX_VALUE}. */
     private long awaitedBytes = Long.MAX_VALUE;
@@ -50,8 +51,25 @@ public final class DiskSpace {
         long newRemovalBytes = (long) Descriptor.REMOVAL_BYTES * customerCount;
         if (newRemovalBytes != removalBytes) {
             removalBytes = newRemovalBytes;
-            files.setRequiredSpareCount(Math.toIntExact(Math.ceilDiv(getPurgeReserveBytes(), segmentBytes)));
+            updateRequiredSpareCount();
         }
+    }
+
+    /** Once the commits of purges have filled the other spares, the cleaner needs this one to reclaim them. */
+    public void reserveCleaningSpare() {
+        hasCleaningSpare = true;
+        if (removalBytes != 0) {
+            updateRequiredSpareCount();
+        }
+    }
+
+    public boolean hasCleaningSpare() {
+        return hasCleaningSpare;
+    }
+
+    private void updateRequiredSpareCount() {
+        files.setRequiredSpareCount(
+                Math.toIntExact(Math.ceilDiv(getPurgeReserveBytes(), segmentBytes)) + (hasCleaningSpare ? 1 : 0));
     }
 
     /** Returns the space for the descriptors of erasures, and of a drain, which removes every customer. */

@@ -170,6 +170,11 @@ public final class Cleaner implements Job {
     private @Nullable Segment selectSegment() {
         Segment sparseSegment = policy.selectVictim(this::canEvacuate);
         scheduler.setDebt(BackgroundWork.CLEANING, policy.getDebt());
+        if (sparseSegment == null
+                && storage.space().hasCleaningSpare()
+                && !storage.space().hadRoomFor(0)) {
+            sparseSegment = policy.selectVictimOnFullDisk(this::canEvacuate);
+        }
         Segment sweptSegment = storage.erasures().hasRanges() ? null : policy.selectSweepVictim(index);
         if (sweptSegment != null && storage.canAppendBesidePurges(sweptSegment.liveBytes)) {
             return sweptSegment;

@@ -30,6 +30,10 @@ public final class CleaningPolicy {
     private static final int MAX_DEAD_ENTRIES_RATIO = 2;
     private static final int MIN_CUSTOMERS_PER_REMOVED_ENTRY = 4;
     private static final int ALLOWED_DEAD_SEGMENTS = 2;
+
+    /** On a full disk, a segment is cleaned once this fraction of it is dead. */
+    private static final int FULL_DISK_DEAD_DIVISOR = 8;
+
     /** The dead entries that are always allowed are those of segments filled with items of this size. */
     private static final int TYPICAL_ITEM_BYTES = 256;
 
@@ -100,6 +104,16 @@ public final class CleaningPolicy {
             return findMostProfitable(Segment::getDeadBytes, canEvacuate);
         }
         return excessEntryCount > 0 ? findMostProfitable(Segment::getDeadEntryCount, canEvacuate) : null;
+    }
+
+    /** Selects a segment regardless of the limits, which do not depend on the free space. */
+    @Nullable
+    Segment selectVictimOnFullDisk(Predicate<Segment> canEvacuate) {
+        return findMostProfitable(
+                segment -> segment.getDeadBytes() >= segment.sizeBytes / FULL_DISK_DEAD_DIVISOR
+                        ? segment.getDeadBytes()
+                        : 0,
+                canEvacuate);
     }
 
     /** Returns the next segment of a sweep, which starts if too many of the index's entries are not visible. */

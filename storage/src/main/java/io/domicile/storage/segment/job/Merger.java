@@ -162,7 +162,18 @@ public final class Merger implements Job {
             }
         }
         // Without room for the output, the customer's next checkpoint queues it again.
-        return smallest != null && storage.space().hadRoomFor(smallestBytes) ? smallest : null;
+        return smallest != null && hasRoomFor(smallest, smallestBytes) ? smallest : null;
+    }
+
+    /** A merge of all runs that drops more than it writes may use the reserve of the cleaner. */
+    private boolean hasRoomFor(Merge merge, long inputBytes) {
+        long outputBytes = Math.max(0, inputBytes - merge.initialShadowedBytes);
+        return storage.space().hadRoomFor(inputBytes)
+                || (storage.space().hasCleaningSpare()
+                        && merge.fromIndex == 0
+                        && merge.toIndex == merge.customer.extents.length
+                        && outputBytes < merge.initialShadowedBytes
+                        && storage.canAppendBesidePurges(outputBytes));
     }
 
     private Runnable continueMerge(Merge merge, int stepBytes) {
