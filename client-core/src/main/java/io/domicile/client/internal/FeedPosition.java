@@ -8,9 +8,12 @@ import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * A mutable {@link FeedCursor}. A reader visits the partitions of its range in rounds, and reads one window of each. Every partition
@@ -103,8 +106,20 @@ public final class FeedPosition {
             cursor.setStartTime(Math.max(cursor.getStartTime(), window.getEndTime()));
         }
         fromTimes[offset] = window.getEndTime();
-        replacePostponedDigests(topology, cursor.getFirstPartition() + offset, window);
         minEndTimes[offset] = Math.max(window.getEndTime(), window.getNextMinEndTime());
+        int partition = cursor.getFirstPartition() + offset;
+        if (replacePostponedDigests(topology, partition, window)) {
+            // Snapshots as of the same time supply the omitted customers, and skip no change.
+            Digest first = topology.getFirstDigest(partition);
+            fromTimes[offset] = 0;
+            cursor.setWindow(FeedWindow.newBuilder()
+                    .setEndTime(window.getEndTime())
+                    .setResolvedTime(window.getResolvedTime())
+                    .setNextMinEndTime(window.getNextMinEndTime())
+                    .setDigestHigh(first.high())
+                    .setDigestLow(first.low()));
+            return;
+        }
         long resolvedTime =
                 Math.min(window.getResolvedTime(), offset == 0 ? Long.MAX_VALUE : cursor.getRoundResolvedTime());
         boolean wasLongSearch = cursor.hasWindow() && window.getScansIndex();
@@ -122,14 +137,26 @@ public final class FeedPosition {
         }
     }
 
-    private void replacePostponedDigests(Topology topology, int partition, FeedWindow window) {
-        List<Digest> digests = Stream.concat(
-                        Digest.joinHalves(cursor.getPostponedDigestsList()).stream()
-                                .filter(digest -> topology.getPartition(digest) != partition),
-                        Digest.joinHalves(window.getPostponedDigestsList()).stream())
-                .limit(Limits.MAX_POSTPONED_SNAPSHOTS)
-                .toList();
-        cursor.clearPostponedDigests().addAllPostponedDigests(Digest.splitHalves(digests));
+    /** Returns whether the list has omitted customers of {@code partition} earlier, and now has room for all that are damaged. */
+    private boolean replacePostponedDigests(Topology topology, int partition, FeedWindow window) {
+        List<Digest> digests = Digest.joinHalves(cursor.getPostponedDigestsList()).stream()
+                .filter(digest -> topology.getPartition(digest) != partition)
+                .collect(Collectors.toCollection(ArrayList::new));
+        int freeCount = Math.max(0, Limits.MAX_POSTPONED_SNAPSHOTS - digests.size());
+        List<Digest> ownDigests = Digest.joinHalves(window.getPostponedDigestsList());
+        ownDigests.stream().limit(freeCount).forEach(digests::add);
+        Set<Integer> overflowedPartitions = new TreeSet<>(cursor.getOverflowedPartitionsList());
+        boolean hasRoom = false;
+        if (window.getOmitsPostponedDigests() || ownDigests.size() > freeCount) {
+            overflowedPartitions.add(partition);
+        } else if (window.hasDamagedCustomerCount() && window.getDamagedCustomerCount() <= freeCount) {
+            hasRoom = overflowedPartitions.remove(partition);
+        }
+        cursor.clearPostponedDigests()
+                .addAllPostponedDigests(Digest.splitHalves(digests))
+                .clearOverflowedPartitions()
+                .addAllOverflowedPartitions(overflowedPartitions);
+        return hasRoom;
     }
 
     /** Makes an unfinished snapshot start again, which needs no key. Returns false if the position has no key. */

@@ -253,7 +253,12 @@ final class PartitionFollower {
 
     private void addPostponedDigest(Digest digest) {
         List<Digest> postponed = Digest.joinHalves(progress.getPosition().getPostponedDigestsList());
-        if (postponed.size() < Limits.MAX_POSTPONED_SNAPSHOTS && !postponed.contains(digest)) {
+        if (postponed.contains(digest)) {
+            return;
+        }
+        if (postponed.size() >= Limits.MAX_POSTPONED_SNAPSHOTS) {
+            repairs.noteOmittedCustomer();
+        } else {
             progress = progress.toBuilder()
                     .setPosition(progress.getPosition().toBuilder()
                             .addAllPostponedDigests(Digest.splitHalves(List.of(digest))))
@@ -287,6 +292,9 @@ final class PartitionFollower {
 
     /** With a {@code repairedDigest}, it ignores the other customers. */
     private void storeCustomers(ChangePage page, @Nullable Digest repairedDigest) {
+        if (page.getWindow().getOmitsPostponedDigests()) {
+            repairs.noteOmittedCustomer();
+        }
         List<ChangeEvent> events = page.getEventsList();
         long completeTime = progress.getCompleteTime();
         int endIndex = 0;
@@ -332,6 +340,7 @@ final class PartitionFollower {
         boolean isComplete = repairs.isFinished() && endTime >= next.getCompleteTime();
         if (isComplete) {
             advanceRestorePoint(next);
+            repairs.observeWindow(window);
             // After a long search of the index, the nodes must still have the next window in memory.
             dueMillis = clock.getNowMillis() + (window.getScansIndex() ? 0 : settings.windowMillis());
         }

@@ -1,6 +1,8 @@
 package io.domicile.core.backup;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +29,9 @@ final class RepairQueue {
     /** Null if {@link #digests} omits no customer. */
     private @Nullable Digest scanPosition;
 
+    /** The feed's list of postponed snapshots has omitted a customer. */
+    private boolean hasOmittedCustomer;
+
     RepairQueue(Repository repository, Digest first, Digest last) {
         this.repository = repository;
         this.first = first;
@@ -49,6 +54,20 @@ final class RepairQueue {
             digests.add(digest);
         } else if (!digests.contains(digest) && (scanPosition == null || digest.compareTo(scanPosition) < 0)) {
             scanPosition = digest;
+        }
+    }
+
+    void noteOmittedCustomer() {
+        hasOmittedCustomer = true;
+    }
+
+    /** Finds the omitted customers once the list has room for all that are still damaged on the nodes. */
+    void observeWindow(FeedWindow window) {
+        if (hasOmittedCustomer
+                && window.hasDamagedCustomerCount()
+                && window.getDamagedCustomerCount() <= Limits.MAX_POSTPONED_SNAPSHOTS) {
+            hasOmittedCustomer = false;
+            scanPosition = first;
         }
     }
 

@@ -16,6 +16,7 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangePage;
@@ -194,11 +195,15 @@ public final class FeedService {
 
         private ChangePage.@Nullable Builder readPage(
                 ReadChanges command, Partition partition, ClosedTimes.Frontier frontier) {
+            Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
             FeedWindow.Builder window =
                     command.getWindow().toBuilder().setDigestHigh(first.high()).setDigestLow(first.low());
             if (!command.hasWindow()) {
                 window.setEndTime(frontier.closedTime())
                         .setResolvedTime(frontier.resolvedTime())
+                        .setDamagedCustomerCount(
+                                store.listDamagedCustomers(first, last, Limits.MAX_POSTPONED_SNAPSHOTS + 1)
+                                        .size())
                         .addAllPostponedDigests(command.getPostponedDigestsList());
             }
             if (command.getOpensFeed()) {
@@ -208,7 +213,7 @@ public final class FeedService {
                     partition.getRecentChanges(),
                     command,
                     window.build(),
-                    localShard.getTopology().getLastDigest(partition.getIndex()),
+                    last,
                     reads -> load.isReady(store, clock, reads, task::wakeTask));
         }
 

@@ -118,6 +118,8 @@ final class PageWriter {
         } else if (damage != null && damage.isUnrepairable()) {
             if (postponedDigests.size() < Limits.MAX_POSTPONED_SNAPSHOTS) {
                 postponedDigests.add(digest);
+            } else {
+                window.setOmitsPostponedDigests(true);
             }
             postponeSnapshot();
             return true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.domicile.client.internal.FeedCollector;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
@@ -13,6 +14,7 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.CustomerChangePage;
+import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.ReadCustomerChanges;
 import io.domicile.protocol.wire.Request;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Paths of the change feed that seeds do not reach. A {@link FeedConsumer} checks every event and cut. */
 class FeedTest {
@@ -176,6 +180,52 @@ class FeedTest {
         });
     }
 
+    /** The damaged customers exceed the limit of a window if they share a partition, and otherwise that of the cursor. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsMorePostponedSnapshotsThanCursorLists(boolean sharePartition) {
+        int damagedCount = Limits.MAX_POSTPONED_SNAPSHOTS + 2;
+        int stride = sharePartition ? FaultScript.PARTITION_COUNT : 1;
+        FaultScript.runWithOnlyNeighbors(damagedCount * stride, ShardSettings.DEFAULT, script -> {
+            setRetention(script, 900);
+            List<Customer> damaged = IntStream.range(0, damagedCount)
+                    .mapToObj(index -> script.neighbors.get(index * stride))
+                    .toList();
+            Runnable repair = damageAllReplicas(script, damaged);
+            Topology topology = script.cluster.maps.getTopology();
+            FeedConsumer sender = new FeedConsumer(script.cluster, EU, true, PAUSE_MILLIS, new SplittableRandom(1));
+            FeedCursor[] cursor = {
+                awaitResult(script, FeedCollector.openFeed(topology, sender, true, 1))
+                        .getFirst()
+            };
+            List<String> completeIds = new ArrayList<>();
+            Runnable readPages = () -> IntStream.range(0, 4).forEach(_ -> {
+                FeedCollector collector = new FeedCollector(topology, sender, cursor[0]);
+                script.cluster.environment.events.scheduleMillis(FeedCollector.POLL_MILLIS, collector::expirePage);
+                FeedCollector.Page page = awaitResult(script, collector.collectPage());
+                cursor[0] = page.cursor();
+                page.events().stream()
+                        .filter(ChangeEvent::getLast)
+                        .forEach(event -> completeIds.add(event.getCustomerId().toStringUtf8()));
+            });
+            readPages.run();
+            assertThat(completeIds).hasSize(script.neighbors.size() - damagedCount);
+
+            repair.run();
+            script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
+            readPages.run();
+
+            assertThat(completeIds)
+                    .containsAll(damaged.stream().map(Customer::id).toList());
+            assertThat(cursor[0].getOverflowedPartitionsList()).isEmpty();
+        });
+    }
+
+    private static <T> T awaitResult(FaultScript script, CompletableFuture<T> result) {
+        script.waitUntil(result::isDone);
+        return result.join();
+    }
+
     @Test
     void reportsErasureOfCustomerWithPostponedSnapshot() {
         runWithConsumer(900, (script, _) -> {
@@ -198,15 +248,19 @@ class FeedTest {
      * its mark, and then reads its records as after a transient fault.
      */
     static Runnable damageAllReplicas(FaultScript script) {
+        return damageAllReplicas(script, List.of(script.customer));
+    }
+
+    private static Runnable damageAllReplicas(FaultScript script, List<Customer> customers) {
         SimulatedNode node = script.getNode(EU, 2);
         script.runForMillis(200);
         node.getDevice().disk.delayQueues("store", Duration.ofHours(1));
         for (SimulatedNode each : script.cluster.listNodes(EU)) {
             SimulatedShard shard = each.findShard(0);
-            shard.execute(() -> shard.store.markCustomerDamaged(script.customer.digest()));
+            shard.execute(() -> customers.forEach(customer -> shard.store.markCustomerDamaged(customer.digest())));
         }
         script.waitUntil(() -> script.cluster.listNodes(EU).stream()
-                .allMatch(each -> each.findShard(0).getStatus().getUnrepairableCustomerCount() == 1));
+                .allMatch(each -> each.findShard(0).getStatus().getUnrepairableCustomerCount() == customers.size()));
         return () -> {
             node.holdDown(/* losesPower= */ true);
             node.getDevice().disk.delayQueues("store", Duration.ZERO);
