@@ -151,7 +151,7 @@ public final class DomicileClient implements AutoCloseable {
                 () -> encoder.encodeCommand(
                         customerId,
                         Request.newBuilder().setLocate(Empty.getDefaultInstance()),
-                        new RequestOptions(Contents.EMPTY, options.quorumRead())),
+                        new RequestOptions.Values(Contents.EMPTY, options.quorumRead())),
                 decoder::decodePlacement);
     }
 
@@ -346,7 +346,7 @@ public final class DomicileClient implements AutoCloseable {
                             Request.newBuilder()
                                     .setRehome(rehome)
                                     .setHomeJurisdiction(target.jurisdiction().name()),
-                            new RequestOptions(options.idempotencyKey(), false));
+                            new RequestOptions.Values(options.idempotencyKey(), false));
                 },
                 decoder::decodePlacement);
     }

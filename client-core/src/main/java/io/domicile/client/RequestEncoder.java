@@ -97,7 +97,7 @@ final class RequestEncoder {
     TransactionParts encodeParts(List<Part> parts, RequestOptions options) {
         throwIfFailed(TransactionParts.validatePartCount(parts.size()));
         RequestOptions withoutKey =
-                new RequestOptions(Contents.EMPTY, false, options.maxReadBytes(), options.keepHome());
+                new RequestOptions.Values(Contents.EMPTY, false, options.maxReadBytes(), options.keepHome());
 
         List<Slice> requests = new ArrayList<>(parts.size());
         for (Part part : parts) {
@@ -135,7 +135,7 @@ final class RequestEncoder {
         return encodeCommand(
                 customerId,
                 Request.newBuilder().setStartMove(move),
-                new RequestOptions(options.idempotencyKey(), false));
+                new RequestOptions.Values(options.idempotencyKey(), false));
     }
 
     /** Encodes any other request. {@code command} has the fields that neither the customer nor {@code options} give. */

@@ -128,7 +128,7 @@ class RequestEncoderTest {
     }
 
     private RequestOptions drawOptions() {
-        return new RequestOptions(Contents.ofUtf8(drawText(9)), random.nextBoolean());
+        return new RequestOptions.Values(Contents.ofUtf8(drawText(9)), random.nextBoolean());
     }
 
     /** Returns text whose encoded length is 0, or needs a varint of one to three bytes. */

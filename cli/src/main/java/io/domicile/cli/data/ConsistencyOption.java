@@ -18,6 +18,6 @@ final class ConsistencyOption {
     private Consistency consistency;
 
     RequestOptions applyTo(RequestOptions options) {
-        return new RequestOptions(options.idempotencyKey(), consistency == Consistency.QUORUM);
+        return new RequestOptions.Values(options.idempotencyKey(), consistency == Consistency.QUORUM);
     }
 }

@@ -97,7 +97,7 @@ final class BatchEndpoint {
         } else if (call.scan() == null) {
             ClientDefects.checkBatchKey(call.idempotencyKey());
         }
-        return new RequestOptions(
+        return new RequestOptions.Values(
                 Contents.ofUtf8(call.idempotencyKey()),
                 options.quorumRead(),
                 options.maxReadBytes(),

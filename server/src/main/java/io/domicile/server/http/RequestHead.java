@@ -57,7 +57,8 @@ final class RequestHead {
         this.customerId = decodePathComponent("customer id", path.id());
         this.resourceName = decodePathComponent("record key, move id or hold name", path.name());
         this.parameters = target.rawQuery().isEmpty() ? Map.of() : parseParameters(endpoint, target);
-        this.options = new RequestOptions(parseIdempotencyKey(headers), parseQuorumRead(), 0, parseFlag("keep_home"));
+        this.options =
+                new RequestOptions.Values(parseIdempotencyKey(headers), parseQuorumRead(), 0, parseFlag("keep_home"));
         this.preconditions = Preconditions.parse(endpoint, headers);
         this.expectedEpoch = parseExpectedEpoch();
         this.serializesFiles = endpoint == Endpoint.PUT_RECORD && ClientDefects.serializesFiles(headers);
@@ -122,7 +123,7 @@ final class RequestHead {
 
     /** Returns the options of a re-home, a move or an erasure. */
     PlacementOptions getPlacementOptions() {
-        return new PlacementOptions(options.idempotencyKey(), expectedEpoch);
+        return new PlacementOptions.Values(options.idempotencyKey(), expectedEpoch);
     }
 
     Condition getCondition() {

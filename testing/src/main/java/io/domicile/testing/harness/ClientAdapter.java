@@ -36,7 +36,7 @@ final class ClientAdapter {
     static Response executeRequest(DomicileClient client, String customerId, Request request) {
         BlockingClient blocking = client.asBlocking();
         RequestOptions options =
-                new RequestOptions(Contents.wrap(request.getIdempotencyKey()), request.getQuorumRead());
+                new RequestOptions.Values(Contents.wrap(request.getIdempotencyKey()), request.getQuorumRead());
         try {
             return switch (request.getCommandCase()) {
                 case TRANSACTION -> convertResult(blocking.transact(customerId, convertOperations(request), options));
@@ -69,7 +69,8 @@ final class ClientAdapter {
                     .asBlocking()
                     .transactAcross(
                             parts,
-                            new RequestOptions(Contents.wrap(requests.getFirst().getIdempotencyKey()), false))
+                            new RequestOptions.Values(
+                                    Contents.wrap(requests.getFirst().getIdempotencyKey()), false))
                     .parts()
                     .stream()
                     .map(result -> convertResult(result).getTransaction())
