@@ -32,6 +32,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
 import io.domicile.protocol.wire.TransactionPart;
+import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -344,6 +345,11 @@ final class Deduplicator {
     /** Returns null for an epoch query whose key belongs to another request. */
     private Response.@Nullable Builder replayResult(Slice encodedResult, RequestView request) {
         readByteCount += encodedResult.getLength();
+        // The store cannot apply this limit, since the record of a slot may hold the result of another request.
+        int readLimit = request.getLimitsReplay() ? request.computeReadLimit() : 0;
+        if (readLimit > 0 && encodedResult.getLength() > readLimit) {
+            throw new ReadLimitException();
+        }
         try {
             StoredResult result = StoredResult.parseFrom(encodedResult.toByteArray());
             Response.Builder response = Response.newBuilder().mergeFrom(result.getResponse());

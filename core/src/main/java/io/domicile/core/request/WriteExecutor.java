@@ -215,7 +215,7 @@ final class WriteExecutor {
 
     /** The read limit does not cover a stored result, since its refusal would deny a write that has taken effect. */
     private Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
-        store.setReadLimit(request.getLimitsReplay() ? request.computeReadLimit() : 0);
+        store.setReadLimit(0);
         Response.Builder answer = deduplicator.findAnswer(customer, request);
         store.setReadLimit(request.computeReadLimit());
         return answer;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -103,6 +104,37 @@ class AdmissionTest {
                             .getCode())
                     .as("for the HTTP API, which repeats the request without a limit")
                     .isEqualTo(FailureCode.FAILURE_CODE_TOO_LARGE);
+        });
+    }
+
+    @Test
+    void readLimitIgnoresResultOfPreviousRequestInSlot() {
+        FaultScript.run(script -> {
+            script.write(EU, "large", "v".repeat(VALUE_BYTES));
+            SimulatedNode leader = script.getNode(EU, 0);
+            RequestId.Builder id = RequestId.newBuilder()
+                    .setClientId(1)
+                    .setSlot(1)
+                    .setCreatedAtMillis(
+                            leader.machine.clock.getWallMillis() + SteadyClock.MAX_ATTEMPT_DELAY_MILLIS / 2);
+            Response first = script.await(script.askNode(
+                    leader,
+                    script.createPut("key", "new").toBuilder()
+                            .mergeTransaction(script.createGet("large").getTransaction())
+                            .setRequestId(id.setCounter(1))
+                            .build()));
+            assertThat(first.hasTransaction()).isTrue();
+
+            Response second = script.await(script.askNode(
+                    leader,
+                    script.createPut("key", "newer").toBuilder()
+                            .setRequestId(id.setCounter(2))
+                            .setClockReading(first.getClockReading())
+                            .setMaxReadBytes(VALUE_BYTES / 2)
+                            .setLimitsReplay(true)
+                            .build()));
+
+            assertThat(second.hasTransaction()).as("%s", second.getFailure()).isTrue();
         });
     }
 
