@@ -114,6 +114,7 @@ class DocumentationIT {
                 .replaceAll("(127\\.0\\.0\\.1|eu-1-0\\.example\\.com):7100", CLUSTER.getNodeField("eu-1", "endpoint"))
                 .replace("eu-2-0.example.com:7100", CLUSTER.getNodeField("eu-2", "endpoint"))
                 .replace("127.0.0.1:7109", CLUSTER.getNodeField("us-1", "endpoint"))
+                .replace("127.0.0.1:7118", CLUSTER.getNodeField("br-1", "endpoint"))
                 .replace("https://127.0.0.1:7101", CLUSTER.getNodeField("eu-1", "http_url"));
     }
 

@@ -85,6 +85,36 @@ class TransferIT {
     }
 
     @Test
+    void declinesMissingPayeeWithoutClientOfEveryJurisdiction() throws InterruptedException {
+        openAccount("eu:mistyping");
+        TransferService partial = new TransferService(new CustomerRouter(clients.subList(0, 2), Duration.ofMinutes(1)));
+
+        assertThat(partial.runTransfer(new Transfer("1", "eu:mistyping", "us:mistyped", 5)))
+                .isFalse();
+
+        assertThat(readBalance("eu:mistyping")).isEqualTo(INITIAL_BALANCE);
+    }
+
+    @Test
+    void relayContinuesAfterTransferThatItCannotSettle() throws InterruptedException {
+        openAccount("eu:relay-payer");
+        openAccount("us:relay-payee");
+        TransferService partial = new TransferService(new CustomerRouter(clients.subList(0, 2), Duration.ofMinutes(1)));
+        // Each clearing customer gets one transfer of either kind, and the first sorts first.
+        for (int index = 0; index < 4; index++) {
+            partial.debitPayer(new Transfer("a" + index, "eu:relay-payer", "us:relay-missing", 100));
+            partial.debitPayer(new Transfer("b" + index, "eu:relay-payer", "us:relay-payee", 1));
+        }
+
+        assertThatThrownBy(partial::relayOutboxes).hasMessageContaining("no client for jurisdiction br");
+        long payeeBalance = readBalance("us:relay-payee");
+        service.relayOutboxes();
+
+        assertThat(payeeBalance).isEqualTo(INITIAL_BALANCE + 4);
+        assertThat(readBalance("eu:relay-payer")).isEqualTo(INITIAL_BALANCE - 4);
+    }
+
+    @Test
     void paysInsideAJurisdictionWithoutAnOutbox() throws InterruptedException {
         openAccount("eu:direct-payer");
         openAccount("eu:direct-payee");

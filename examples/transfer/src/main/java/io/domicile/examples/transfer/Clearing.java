@@ -74,17 +74,33 @@ final class Clearing {
         return payOut(transfer.payee(), transfer.getReference(), transfer);
     }
 
+    /** A failure that is not retryable concerns one transfer or jurisdiction, so it is thrown only after the others are settled. */
     int relayOutboxes() throws InterruptedException {
         int settledCount = 0;
+        List<DomicileException> failures = new ArrayList<>();
         for (String jurisdiction : router.listJurisdictions()) {
             for (int index = 0; index < CUSTOMER_COUNT; index++) {
-                for (Transfer transfer : readOutbox(getCustomerId(jurisdiction, index))) {
-                    settleTransfer(jurisdiction, transfer);
-                    settledCount++;
+                for (Transfer transfer : readOutbox(getCustomerId(jurisdiction, index), failures)) {
+                    try {
+                        settleTransfer(jurisdiction, transfer);
+                        settledCount++;
+                    } catch (DomicileException e) {
+                        deferFailure(e, failures);
+                    }
                 }
             }
         }
+        if (!failures.isEmpty()) {
+            throw failures.get(0);
+        }
         return settledCount;
+    }
+
+    private static void deferFailure(DomicileException error, List<DomicileException> failures) {
+        if (error.isRetryable()) {
+            throw error;
+        }
+        failures.add(error);
     }
 
     /** Credits the customer at most once, wherever it resides. If it returns false, no process can do so any more. */
@@ -116,7 +132,7 @@ final class Clearing {
         return false;
     }
 
-    private List<Transfer> readOutbox(String customerId) throws InterruptedException {
+    private List<Transfer> readOutbox(String customerId, List<DomicileException> failures) throws InterruptedException {
         List<Transfer> transfers = new ArrayList<>();
         try {
             for (Optional<ScanQuery> next = Optional.of(ScanQuery.ofPrefix(OUTBOX_PREFIX)); next.isPresent(); ) {
@@ -128,7 +144,9 @@ final class Clearing {
                 next = page.nextQuery();
             }
         } catch (DomicileException e) {
-            requireRefusal(e);
+            if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
+                deferFailure(e, failures);
+            }
         }
         return transfers;
     }

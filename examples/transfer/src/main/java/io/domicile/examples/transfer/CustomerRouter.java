@@ -46,6 +46,10 @@ public final class CustomerRouter {
         return jurisdictions;
     }
 
+    boolean hasAllClients() {
+        return clientsByJurisdiction.keySet().containsAll(jurisdictions);
+    }
+
     /** Writes a record unless it exists, and returns its value. */
     Contents putIfAbsent(String customerId, String key, Contents value) throws InterruptedException {
         try {

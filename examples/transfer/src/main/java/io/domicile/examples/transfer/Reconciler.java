@@ -26,7 +26,7 @@ public final class Reconciler {
      */
     public record Cut(long time, long customerCount, long totalBalance, long inexactCount) {}
 
-    private static final class Account {
+    static final class Account {
         /** The events that take effect after the last cut. */
         final Queue<FeedEvent> pendingEvents = new ArrayDeque<>(1);
 
@@ -53,11 +53,11 @@ public final class Reconciler {
             }
         }
 
-        /** A later snapshot or departure can stand for changes before the cut, unless it has the version that is known. */
+        /** A later snapshot or departure can stand for changes before the cut, unless it has the version that is known. That of a creation has version 0. */
         boolean isExactAt(long cutTime) {
             FeedEvent next = pendingEvents.peek();
             boolean skipsChanges = next != null && !(next instanceof FeedEvent.Change) && next.version() != version;
-            return completeTime <= cutTime && !(skipsChanges && (isResident || next instanceof FeedEvent.Departure));
+            return completeTime <= cutTime && !skipsChanges;
         }
 
         private void applyMutations(List<FeedEvent.Mutation> mutations) {

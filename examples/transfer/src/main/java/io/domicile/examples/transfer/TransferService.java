@@ -41,7 +41,9 @@ public final class TransferService {
      * the payee's missing. After an exception the outcome is unknown: call it again with the same {@code transfer}.
      */
     public boolean runTransfer(Transfer transfer) throws InterruptedException {
-        String route = selectRoute(transfer);
+        // A refund needs a client of every jurisdiction, so without them a refusal must precede the debit.
+        String route =
+                router.hasAllClients() || isOpen(transfer.payee()) ? selectRoute(transfer) : declineTransfer(transfer);
         return route.equals(DIRECT) || (!route.equals(DECLINED) && clearing.settleTransfer(route, transfer));
     }
 
@@ -88,6 +90,23 @@ public final class TransferService {
         } catch (DomicileException e) {
             Clearing.requireRefusal(e);
         }
+        return declineTransfer(transfer);
+    }
+
+    private boolean isOpen(String customerId) throws InterruptedException {
+        try {
+            router.sendRequest(
+                    customerId,
+                    client -> client.transact(customerId, List.of(Operation.check(CLOSED_KEY, Condition.IF_ABSENT))));
+            return true;
+        } catch (DomicileException e) {
+            Clearing.requireRefusal(e);
+            return false;
+        }
+    }
+
+    /** Declines the transfer, unless an earlier call has decided it, and returns the route in the payer's record. */
+    private String declineTransfer(Transfer transfer) throws InterruptedException {
         // Without this record, an earlier attempt with an unknown outcome could still succeed, after a deposit.
         String[] fields = router.putIfAbsent(
                         transfer.payer(), SENT_PREFIX + transfer.id(), encodeRoute(DECLINED, transfer))
