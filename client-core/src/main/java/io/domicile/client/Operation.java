@@ -112,7 +112,7 @@ public final class Operation {
     /** Like {@link #withTimeToLive}, for a time in the years 1970 to 9999, which may have passed. */
     public Operation withDeadline(Instant deadline) {
         boolean isInRange = !deadline.isBefore(Instant.EPOCH)
-                && !deadline.isAfter(Instant.ofEpochMilli(Limits.MAX_DEADLINE_MILLIS));
+                && deadline.isBefore(Instant.ofEpochMilli(Limits.MAX_DEADLINE_MILLIS + 1));
         return withExpiry(0, isInRange ? Math.max(1, deadline.toEpochMilli()) : -1);
     }
 

@@ -1,7 +1,7 @@
 package io.domicile.cli.console;
 
 import io.domicile.protocol.HybridTimes;
-import java.time.OffsetDateTime;
+import io.domicile.protocol.Timestamps;
 import java.time.format.DateTimeParseException;
 import picocli.CommandLine;
 
@@ -12,8 +12,7 @@ public final class HybridTimeConverter implements CommandLine.ITypeConverter<Lon
         try {
             return text.matches("[0-9]{1,18}")
                     ? Long.parseLong(text)
-                    : HybridTimes.fromInstant(
-                            OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
+                    : HybridTimes.fromInstant(Timestamps.parseTime(text));
         } catch (DateTimeParseException | ArithmeticException _) {
             throw new CommandLine.TypeConversionException(
                     "expected a time with its zone, such as 2027-01-31T14:05:00Z, or microseconds since the epoch");

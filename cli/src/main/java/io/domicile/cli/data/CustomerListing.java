@@ -4,6 +4,7 @@ import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.transfer.CustomerIdFile;
 import io.domicile.cli.transfer.Retries;
 import io.domicile.client.CustomerPage;
 import io.domicile.client.CustomerQuery;
@@ -53,7 +54,7 @@ final class CustomerListing {
                 .withQuarantinedOnly(quarantinedOnly)
                 .withCursor(cursor == null ? "" : cursor);
         String nextCursor = null;
-        try (Router router = connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+        try (Router router = connection.connectForContents(Role.FEED, UnaryOperator.identity())) {
             List<String> jurisdictions = router.listJurisdictionsForContents();
             CommandException.requireArgument(
                     jurisdictions.size() == 1 || (limit == null && cursor == null),
@@ -129,7 +130,7 @@ final class CustomerListing {
 
     /** A plain listing is valid input of {@code export --customers-from}. The digest stands for an unreadable id. */
     private String formatLine(CustomerPage.Entry entry) {
-        String name = entry.id().map(CustomerListing::quoteIfNeeded).orElseGet(entry.digest()::toString);
+        String name = entry.id().map(CustomerIdFile::formatId).orElseGet(entry.digest()::toString);
         return quarantinedOnly
                 ? String.join(
                         "\t",
@@ -138,14 +139,5 @@ final class CustomerListing {
                         entry.home(),
                         String.join(",", entry.quarantineReasons()))
                 : name;
-    }
-
-    private static String quoteIfNeeded(String customerId) {
-        for (int index = 0; index < customerId.length(); index++) {
-            if (Character.isISOControl(customerId.charAt(index))) {
-                return new String(StrictJson.encode(customerId), StandardCharsets.UTF_8);
-            }
-        }
-        return customerId;
     }
 }

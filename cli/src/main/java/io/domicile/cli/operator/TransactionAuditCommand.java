@@ -4,8 +4,10 @@ import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.cli.console.HybridTimeConverter;
 import io.domicile.protocol.Role;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -32,10 +34,12 @@ public final class TransactionAuditCommand {
                             names = "--since",
                             required = true,
                             paramLabel = "TIME",
+                            converter = HybridTimeConverter.class,
                             description = "Check those after this time, such as 2027-01-31T12:00:00Z.")
-                    Instant since,
+                    long sinceMicros,
             @Option(names = "--quarantine", description = "Also quarantine their customers.") boolean quarantines,
             @Mixin ConnectionOptions connection) {
+        Instant since = Instant.EPOCH.plus(sinceMicros, ChronoUnit.MICROS);
         CommandException.requireArgument(
                 !since.isBefore(Instant.EPOCH) && !since.isAfter(Instant.now()),
                 "--since must be between 1970 and now");

@@ -40,7 +40,6 @@ import picocli.CommandLine.Parameters;
                     + " temporary file beside --file, or else in TMPDIR."
         })
 public final class ExportCommand implements Callable<Integer> {
-    private static final int MAX_LINE_BYTES = 4096;
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final Console console;
@@ -54,7 +53,7 @@ public final class ExportCommand implements Callable<Integer> {
             description = "Read the customer ids from a file, one per line, plain or as a JSON string; - for stdin.")
     private @Nullable Path customersFile;
 
-    @Option(names = "--all", description = "Export every resident of the jurisdiction. Needs role admin.")
+    @Option(names = "--all", description = "Export every resident of the jurisdiction. Needs role feed or admin.")
     private boolean exportsAll;
 
     @Option(
@@ -103,9 +102,9 @@ public final class ExportCommand implements Callable<Integer> {
                 FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
                 InputStream stream = openCustomerIds();
                 Router router = connection.connectForContents(
-                        exportsAll ? Role.ADMIN : Role.APP, TransferProgress::configureClient);
+                        exportsAll ? Role.FEED : Role.APP, TransferProgress::configureClient);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            LineReader input = new LineReader(stream, MAX_LINE_BYTES);
+            LineReader input = new LineReader(stream, CustomerIdFile.MAX_LINE_BYTES);
             TransferProgress progress =
                     new TransferProgress(console, "exported", checkpointFile, router, exportsAll ? null : input);
             Iterator<InputCustomer> customers = exportsAll

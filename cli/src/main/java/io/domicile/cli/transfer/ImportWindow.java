@@ -166,8 +166,16 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
 
     /** Database shells print a JSON array with one element per line. */
     private static byte[] trimArraySyntax(byte[] line) {
-        int start = line[0] == '[' ? 1 : 0;
-        int end = line[line.length - 1] == ',' || line[line.length - 1] == ']' ? line.length - 1 : line.length;
+        int start = 0;
+        int end = line.length;
+        while (LineReader.isWhitespace(line[start])) {
+            start++;
+        }
+        while (LineReader.isWhitespace(line[end - 1])) {
+            end--;
+        }
+        start += line[start] == '[' ? 1 : 0;
+        end -= line[end - 1] == ',' || line[end - 1] == ']' ? 1 : 0;
         return end - start == line.length ? line : Arrays.copyOfRange(line, start, end);
     }
 

@@ -1,11 +1,7 @@
 package io.domicile.cli.transfer;
 
-import com.google.protobuf.ByteString;
-import io.domicile.cli.console.CommandException;
-import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -36,19 +32,10 @@ record InputCustomer(
     private static Optional<InputCustomer> readCustomer(LineReader input) {
         try {
             return Optional.ofNullable(input.readLine())
-                    .map(line -> new InputCustomer(line.number(), input.getChecksum(), null, () -> parseId(line)));
+                    .map(line -> new InputCustomer(
+                            line.number(), input.getChecksum(), null, () -> CustomerIdFile.parseId(line)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static String parseId(LineReader.Line line) {
-        byte[] bytes = line.bytes();
-        if (bytes == null) {
-            throw new CommandException(CommandException.TOO_LARGE, "the line is too long for a customer id");
-        }
-        CommandException.requireArgument(ByteString.copyFrom(bytes).isValidUtf8(), LineReader.ENCODING_ADVICE);
-        // No id starts with a quote, since it starts with its issuer.
-        return bytes[0] == '"' ? StrictJson.parse(bytes, String.class) : new String(bytes, StandardCharsets.UTF_8);
     }
 }

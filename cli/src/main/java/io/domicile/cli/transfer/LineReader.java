@@ -114,9 +114,13 @@ final class LineReader {
         return end - start == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end);
     }
 
+    static boolean isWhitespace(byte character) {
+        return character == ' ' || character == '\t' || character == '\r';
+    }
+
     private static boolean isBlank(byte[] bytes) {
         for (byte each : bytes) {
-            if (each != ' ' && each != '\t' && each != '\r') {
+            if (!isWhitespace(each)) {
                 return false;
             }
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt the deadline of the record, in RFC 3339 format
  * @param pinned if true, the customer is pinned to {@code home}
  */
-@RefusesNull(except = {"value", "value_base64", "version", "pinned"})
+@RefusesNull(except = {"value", "value_base64", "version", "expires_at", "pinned", "_id"})
 @JsonIgnoreProperties("_id") // mongoexport writes it in every line.
 record RecordLine(
         String customer,

@@ -28,6 +28,28 @@ class ImportWindowTest {
     private static final String VALID_LINE = createLine("a", "1");
 
     @Test
+    void acceptsNullDeadlineAndNullId() throws IOException {
+        assertThat(readWindow(VALID_LINE.replace("}", ", \"expires_at\": null, \"_id\": null}"))
+                        .rejections())
+                .isEmpty();
+    }
+
+    @Test
+    void acceptsArrayWithWhitespaceAroundItsSyntax() throws IOException {
+        ImportWindow window = readWindow(" [" + VALID_LINE + ", \n " + createLine("b", "2") + "\n ] \n");
+
+        assertThat(window.rejections()).isEmpty();
+        assertThat(window.batches().getFirst().lineNumbers()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void acceptsLastMicrosecondOfYear9999() throws IOException {
+        assertThat(readWindow(VALID_LINE.replace("}", ", \"expires_at\": \"9999-12-31T23:59:59.999999Z\"}"))
+                        .rejections())
+                .isEmpty();
+    }
+
+    @Test
     void acceptsByteOrderMarkCrlfAndBlankLines() throws IOException {
         ImportWindow window =
                 readWindow(Character.toString(0xFEFF) + VALID_LINE + "\r\n\r\n \t\n" + createLine("b", "2"));

@@ -5,9 +5,9 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.OptionalLong;
@@ -64,9 +64,9 @@ public record OperationJson(
     /** Parses the value of a field {@code expires_at}. */
     public static Instant parseDeadline(String text) {
         try {
-            return OffsetDateTime.parse(text).toInstant();
+            return Timestamps.parseTime(text);
         } catch (DateTimeParseException quotesContents) {
-            throw reportInvalid("expires_at must be an RFC 3339 time, such as 2030-01-31T12:00:00Z");
+            throw reportInvalid("expires_at must be an RFC 3339 time with its zone, such as 2030-01-31T12:00:00Z");
         }
     }
 
