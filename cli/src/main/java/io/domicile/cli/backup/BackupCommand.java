@@ -110,8 +110,9 @@ public final class BackupCommand {
                         backup.retentionSeconds(),
                         files.directory(),
                         files.getConfigFile()),
-                () -> "Move %s to %s in region %s, and run there: domicile backup run --config DIRECTORY/%s"
-                        .formatted(files.directory(), backup.host(), backup.region(), AgentFiles.CONFIG_FILE));
+                () ->
+                        "Move %s to %s in region %s, keep copies of its backup.pem and ca.pem here, and run there: domicile backup run --config DIRECTORY/%s"
+                                .formatted(files.directory(), backup.host(), backup.region(), AgentFiles.CONFIG_FILE));
     }
 
     @Command(name = "run", description = "Run an agent in the foreground.")

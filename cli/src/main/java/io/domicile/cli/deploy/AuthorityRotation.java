@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 record AuthorityRotation(ClusterDirectory directory, String jurisdiction) {
     /** Makes the new authority the issuer, and trusts it beside the others. Returns the files to deploy. */
     List<Path> addAuthority(Path certFile, Path keyFile) throws IOException {
+        requireAgentFiles();
         X509Certificate certificate =
                 CertificateAuthority.read(certFile, keyFile).getCertificate();
         String clusterId = directory.topology().clusterId();
@@ -43,6 +44,7 @@ record AuthorityRotation(ClusterDirectory directory, String jurisdiction) {
 
     /** Trusts only the issuing authority. Returns the files to deploy. */
     List<Path> dropEarlierAuthorities() throws IOException {
+        requireAgentFiles();
         X509Certificate issuer = directory.readAuthority(jurisdiction).getCertificate();
         for (Path file : new CertificateRenewer(directory).listCertificateFiles()) {
             X509Certificate certificate = PemFiles.readCertificate(file);
@@ -55,6 +57,14 @@ record AuthorityRotation(ClusterDirectory directory, String jurisdiction) {
                 directory.getFormerAuthoritiesFile(jurisdiction),
                 Credentials.readCertificates(directory.getAuthorityCertificateFile(jurisdiction)));
         return writeTrustFiles(List.of(issuer));
+    }
+
+    /** An agent that misses a step can be reached neither by the nodes nor by any command. */
+    private void requireAgentFiles() {
+        List<String> problems = new CertificateRenewer(directory)
+                .describeMissingAgentFiles(
+                        directory.topology().findJurisdiction(jurisdiction).orElseThrow());
+        requireArgument(problems.isEmpty(), String.join("; ", problems));
     }
 
     private List<Path> writeTrustFiles(List<X509Certificate> authorities) throws IOException {

@@ -120,9 +120,19 @@ public final class CertCommand {
                         || PemFiles.readCertificate(files.ca()).equals(authority.getCertificate()),
                 files.ca() + " is the certificate of another authority; choose another --out");
 
-        Credential credential = options.role == Role.NODE
-                ? authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity)
-                : authority.issueUserCredential(region, options.role, options.name, validity);
+        Topology.Backup agent = location.jurisdiction().listActiveBackups().stream()
+                .filter(backup ->
+                        backup.name().equals(options.name) && backup.region().equals(region))
+                .findFirst()
+                .orElse(null);
+        Credential credential;
+        if (options.role == Role.NODE) {
+            credential = authority.issueNodeCredential(region, options.name, listHosts(directory, options), validity);
+        } else if (options.role == Role.BACKUP && agent != null) {
+            credential = authority.issueBackupCredential(region, agent.name(), agent.host(), validity);
+        } else {
+            credential = authority.issueUserCredential(region, options.role, options.name, validity);
+        }
         Files.createDirectories(options.outputDirectory);
         new IssuedUsers(directory).addUser(region, options.name);
         files.write(directory.readTrustedAuthorities(location.jurisdiction().name()), credential);
@@ -147,6 +157,11 @@ public final class CertCommand {
         CertificateRenewer renewer = new CertificateRenewer(ClusterDirectory.open(options.root));
         List<CertificateRenewer.Renewal> renewals = renewer.renewCertificates(
                 files == null ? renewer.listCertificateFiles() : files, options.getValidity());
+        if (files == null) {
+            renewer.directory().topology().jurisdictions().stream()
+                    .flatMap(map -> renewer.describeMissingAgentFiles(map).stream())
+                    .forEach(problem -> console.printProgress("warning: " + problem));
+        }
         Table table = new Table("NAME", "VALID UNTIL", "FILE");
         renewals.forEach(renewal -> table.addRow(renewal.name(), renewal.expiresAt(), renewal.cert()));
         console.printResult(
@@ -232,7 +247,7 @@ public final class CertCommand {
         console.printResult(
                 Map.of("files", files),
                 () -> files.stream().map(file -> file + "\n").collect(Collectors.joining())
-                        + "\nCopy each file to its node, and ca.pem to every application of the jurisdiction."
+                        + "\nCopy each file to its node or backup agent, and ca.pem to every application of the jurisdiction."
                         + nextStep);
     }
 

@@ -6,6 +6,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.backup.AgentFiles;
 import io.domicile.server.pki.PemFiles;
 import io.domicile.transport.Identity;
 import java.io.IOException;
@@ -41,6 +42,20 @@ record CertificateRenewer(ClusterDirectory directory) {
                 .forEach(backup ->
                         files.add(directory.getAgentFiles(backup.name()).getCertFile()));
         return files.stream().filter(Files::exists).toList();
+    }
+
+    /** Returns one message for each agent of {@code map} whose certificate or authorities the cluster directory lacks. */
+    List<String> describeMissingAgentFiles(Topology.Jurisdiction map) {
+        List<String> problems = new ArrayList<>();
+        for (Topology.Backup backup : map.listActiveBackups()) {
+            AgentFiles files = directory.getAgentFiles(backup.name());
+            if (Files.notExists(files.getCertFile()) || Files.notExists(files.getCaFile())) {
+                problems.add(
+                        "the certificate of backup agent %s cannot be renewed; copy backup.pem and ca.pem from its host %s to %s, and repeat the command"
+                                .formatted(backup.name(), backup.host(), files.directory()));
+            }
+        }
+        return problems;
     }
 
     /** Changes no file if one of them is refused. */

@@ -8,9 +8,11 @@ import io.domicile.cli.CommandResult;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
+import io.domicile.core.catalog.BackupEdits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
 import io.domicile.storage.directory.DataDirectory;
@@ -270,6 +272,56 @@ class DeployCommandsTest {
                 .assertFailure("invalid_argument", "was not issued by");
 
         assertThat(ownFile).hasContent(original);
+    }
+
+    @Test
+    void rotationRefusesToOmitBackupAgent() throws Exception {
+        ClusterDirectory cluster = initWithAgent();
+        Path certFile = directory.resolve("new.pem");
+        Path keyFile = directory.resolve("new.key");
+        CertificateAuthority.create(cluster.topology().clusterId(), "ch").write(certFile, keyFile);
+
+        CommandResult.runCommand("cert", "add-authority", "ch", certFile, keyFile, "--dir", root)
+                .assertFailure("invalid_argument", "backup agent vault");
+        CommandResult.runCommand("cert", "drop-authorities", "ch", "--dir", root)
+                .assertFailure("invalid_argument", "backup agent vault");
+        assertThat(cluster.getTrustedAuthoritiesFile("ch")).doesNotExist();
+        assertThat(CommandResult.runCommand("cert", "renew", "--dir", root)
+                        .assertSuccess()
+                        .errorOutput())
+                .contains("backup agent vault");
+    }
+
+    @Test
+    void certIssueGivesBackupAgentItsServerCertificate() throws Exception {
+        initWithAgent();
+        Path outputDirectory = directory.resolve("issued");
+
+        CommandResult.runCommand(
+                        "cert",
+                        "issue",
+                        "--dir",
+                        root,
+                        "--role=backup",
+                        "--region=bern",
+                        "--name=vault",
+                        "--out",
+                        outputDirectory)
+                .assertSuccess();
+
+        assertThat(PemFiles.readCertificate(outputDirectory.resolve("vault.pem"))
+                        .getSubjectAlternativeNames())
+                .anyMatch(name -> name.contains("vault.example"));
+    }
+
+    /** Returns a cluster directory that lists an agent and has none of its files. */
+    private ClusterDirectory initWithAgent() throws IOException {
+        runInit(TOPOLOGY, "text").assertSuccess();
+        ClusterDirectory cluster = ClusterDirectory.open(root);
+        Topology.Backup backup =
+                new Topology.Backup("vault", "bern", "vault.example", 7190, "0123456789abcdef", 3600, false);
+        return cluster.saveTopology(
+                cluster.topology().withJurisdiction(BackupEdits.addBackup(cluster.topology(), backup)));
     }
 
     private CommandResult runInit(String topology, String format) throws IOException {
