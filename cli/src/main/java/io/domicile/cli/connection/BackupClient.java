@@ -6,6 +6,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.console.ProgressThrottle;
 import io.domicile.cli.directory.CredentialFiles;
+import io.domicile.client.DomicileException;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -68,12 +69,26 @@ public final class BackupClient implements AutoCloseable {
     /** Connects to the agent called {@code name}, or else to that of {@link #selectAgent}. */
     public static BackupClient connectAgent(
             Router router, String jurisdiction, @Nullable String name, Predicate<BackupReport> isSufficient) {
-        List<Topology.Backup> backups = listAgents(router, jurisdiction, name);
-        if (backups.isEmpty()) {
+        List<Topology.Backup> known = listAgents(router, jurisdiction, name);
+        try {
+            return connectListedAgent(router, jurisdiction, name, isSufficient);
+        } catch (CommandException failure) {
             // The map of a cluster directory can be old.
-            router.getClient(jurisdiction);
-            backups = listAgents(router, jurisdiction, name);
+            try {
+                router.getClient(jurisdiction);
+            } catch (DomicileException outage) {
+                throw known.isEmpty() ? outage : failure;
+            }
+            if (listAgents(router, jurisdiction, name).equals(known)) {
+                throw failure;
+            }
+            return connectListedAgent(router, jurisdiction, name, isSufficient);
         }
+    }
+
+    private static BackupClient connectListedAgent(
+            Router router, String jurisdiction, @Nullable String name, Predicate<BackupReport> isSufficient) {
+        List<Topology.Backup> backups = listAgents(router, jurisdiction, name);
         CommandException.requireArgument(
                 !backups.isEmpty(),
                 "jurisdiction " + jurisdiction + " has no backup agent"

@@ -11,14 +11,17 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.admin.AdminRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -32,7 +35,7 @@ public final class Router implements AutoCloseable {
     /** Hints lead forward in time, so only concurrent moves make a chain longer than the jurisdiction count. */
     private static final int MAX_HINT_COUNT = 8;
 
-    private final Topology topology;
+    private final AtomicReference<Topology> topology;
     private final @Nullable String entryJurisdiction;
     private final Function<String, DomicileClient> clientFactory;
     private final Map<String, DomicileClient> clients = new ConcurrentHashMap<>();
@@ -52,7 +55,7 @@ public final class Router implements AutoCloseable {
             Function<String, DomicileClient> clientFactory,
             Function<String, CredentialFiles> credentialSource) {
         this.credentialSource = credentialSource;
-        this.topology = topology;
+        this.topology = new AtomicReference<>(topology);
         this.jurisdictions = jurisdictions;
         this.entryJurisdiction = entryJurisdiction;
         this.clientFactory = clientFactory;
@@ -123,9 +126,18 @@ public final class Router implements AutoCloseable {
         return names.size() == 1 ? Optional.of(names.getFirst()) : Optional.empty();
     }
 
-    /** Returns the newest maps that the open clients know. */
+    /** Reads the map of {@code jurisdiction} from its admin API, for {@link #getTopology}. */
+    public void refreshMap(String jurisdiction) {
+        Topology.Jurisdiction map = getAdminClient(jurisdiction)
+                .executeRequest(new AdminRequest.ReadMap(), Topology.class)
+                .findJurisdiction(jurisdiction)
+                .orElseThrow();
+        topology.updateAndGet(known -> known.withJurisdiction(map));
+    }
+
+    /** Returns the newest maps that this router and its open clients know. */
     public Topology getTopology() {
-        Topology merged = topology;
+        Topology merged = Objects.requireNonNull(topology.get());
         for (DomicileClient client : clients.values()) {
             merged = merged.withJurisdiction(client.getTopology()
                     .findJurisdiction(client.getJurisdiction())

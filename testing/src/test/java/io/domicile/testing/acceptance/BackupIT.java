@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.cli.connection.BackupClient;
+import io.domicile.cli.connection.Router;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.transfer.Retries;
@@ -16,6 +19,8 @@ import io.domicile.client.Part;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Json;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +46,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -203,6 +209,25 @@ class BackupIT {
             runRestore(time, "eu:large").requireSuccess();
 
             assertThat(readRecords(app, "eu:large").equals(records)).isTrue();
+        }
+    }
+
+    @Test
+    void findsAgentThatReplacedThatOfAnOldDirectory() throws IOException {
+        ObjectMapper mapper = Json.createMapper();
+        JsonNode topology =
+                mapper.readTree(CLUSTER.getDirectory().resolve("cluster.json").toFile());
+        ObjectNode map = (ObjectNode) topology.at("/jurisdictions/0");
+        map.put("version", map.required("version").asLong() - 1);
+        ((ObjectNode) map.at("/backups/0"))
+                .put("name", "former")
+                .put("port", map.at("/regions/0/nodes/0/http_port").asInt());
+        ClusterDirectory oldDirectory =
+                new ClusterDirectory(CLUSTER.getDirectory(), mapper.treeToValue(topology, Topology.class));
+
+        try (Router router = Router.connectDirectory(oldDirectory, null, Role.ADMIN, UnaryOperator.identity());
+                BackupClient client = BackupClient.connectAgent(router, "eu", null, _ -> true)) {
+            assertThat(client.getName()).isEqualTo(AGENT);
         }
     }
 

@@ -9,6 +9,7 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.viewer.ConsoleViewer;
 import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.net.URI;
@@ -77,6 +78,20 @@ class ConsoleIT {
         assertThat(fetchResponse(url.toString(), "--request", "POST")).startsWith("HTTP/1.1 405");
         assertThat(fetchResponse(url + "sample-us.json")).startsWith("HTTP/1.1 200");
         assertThat(fetchFromNode("sample-us.json", "eu-2", "admin")).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
+    void adoptsMapThatChangesAfterItsStart() throws IOException {
+        CLUSTER.runCommand("cert", "revoke", "br-1", "console-map", "--unlisted")
+                .requireSuccess();
+        Topology expected = ClusterDirectory.open(CLUSTER.getDirectory()).topology();
+
+        assertThat(fetchResponse(viewer.getUrl() + "sample-br.json")).startsWith("HTTP/1.1 200");
+
+        ClusterExtension.waitUntil(
+                "the console has the new map",
+                () -> router.getTopology().findJurisdiction("br").orElseThrow().version()
+                        >= expected.findJurisdiction("br").orElseThrow().version());
     }
 
     @Test
