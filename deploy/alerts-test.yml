@@ -60,3 +60,13 @@ tests:
       - expr: count by (instance) (count by (instance, alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
         exp_samples: [{labels: '{instance="bad"}', value: 21}]
+  - name: one erasure is stuck while other moves finish
+    interval: 1m
+    input_series:
+      - {series: 'domicile_unfinished_moves{instance="bad",shard="0"}', values: '1x60'}
+      - {series: 'domicile_oldest_move_age_seconds{instance="bad",shard="0"}', values: '0+60x60'}
+      - {series: 'domicile_shard_events_total{instance="bad",shard="0",event="moves_done"}', values: '0+1x60'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="DomicileMovesStuck",alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -91,11 +91,12 @@ groups:
 
       - alert: DomicileMovesStuck
         expr: >-
-          domicile_unfinished_moves > 0 unless sum without (event) (increase(domicile_shard_events_total{event=~"moves_done|moves_aborted"}[10m])) > 0
+          (domicile_unfinished_moves > 0 unless sum without (event) (increase(domicile_shard_events_total{event=~"moves_done|moves_aborted"}[10m])) > 0)
+          or domicile_oldest_move_age_seconds > 1200
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Shard {{ $labels.shard }} has unfinished moves and finishes none."
+          summary: "Shard {{ $labels.shard }} finishes no move, or has one that is unfinished after 30 minutes."
           action: "Run domicile move list, which names what each move waits for."
 
       - alert: DomicileBorderLinksFailing

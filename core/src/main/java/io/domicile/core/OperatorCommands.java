@@ -130,6 +130,7 @@ final class OperatorCommands {
                 .addAllHolders(holders.listHolders())
                 .addAllBackups(driver.getBackupInbox().listReports())
                 .setMovingCustomerCount(driver.getMovingCustomers().size())
+                .setOldestMoveAgeMillis(driver.measureOldestMoveAgeMillis())
                 .putAllCounters(counters.getCounts())
                 .putCounters("customers_read_ahead", store.getCacheCounts().readAheadCustomerCount())
                 .putCounters("record_cache_hits", store.getCacheCounts().hitCount())

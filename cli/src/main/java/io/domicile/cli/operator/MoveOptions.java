@@ -31,7 +31,7 @@ public final class MoveOptions implements CheckedOptions {
     @Option(
             names = "--receipt",
             paramLabel = "FILE",
-            description = "Write the erasure receipt to this file. Implies --wait.")
+            description = "Write the erasure receipt to this new file. Implies --wait.")
     private @Nullable Path receiptFile;
 
     @Override
@@ -83,7 +83,7 @@ public final class MoveOptions implements CheckedOptions {
             ReceiptJson receipt = json.receipt();
             CommandFiles.writeAfterChange(
                     "the move is done, and 'move show " + move.moveId() + " --receipt FILE' saves its receipt",
-                    () -> CommandFiles.writeJson(file, receipt));
+                    () -> ReceiptFiles.writeReceipt(file, receipt));
         }
         return latest;
     }

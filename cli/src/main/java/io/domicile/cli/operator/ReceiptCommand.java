@@ -223,7 +223,12 @@ public final class ReceiptCommand {
     }
 
     private static String formatReceipt(ReceiptJson receipt, List<String> unsignedFields) {
-        String name = (receipt.describesPurge() ? "purge " : "move ") + receipt.moveId();
+        String destination = receipt.destinationJurisdiction();
+        String name = receipt.describesPurge()
+                ? "purge " + receipt.moveId()
+                : destination == null
+                        ? "erasure " + receipt.moveId()
+                        : "move " + receipt.moveId() + " to " + destination;
         String erased = receipt.describesPurge() ? "deleted or overwritten record" : "copy";
         StringBuilder text = new StringBuilder(receipt.describeRemainingBytes()
                 .map(problem -> "The receipt is valid: %s left no file with a %s in %s, but %s.\n"

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
 import io.domicile.client.Move;
 import io.domicile.protocol.Json;
@@ -16,6 +17,8 @@ import io.domicile.server.pki.MoveJson;
 import io.domicile.server.pki.ReceiptJson;
 import io.domicile.server.pki.Receipts;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -24,7 +27,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the files that hold a receipt: its JSON, the JSON of its move, or the bytes that the Java client returns. */
+/** Reads and writes the files that hold a receipt: its JSON, the JSON of its move, or the bytes that the Java client returns. */
 public final class ReceiptFiles {
     static final String INVALID_RECEIPT = "invalid_receipt";
 
@@ -57,6 +60,18 @@ public final class ReceiptFiles {
         } catch (InvalidReceiptException e) {
             throw new CommandException(INVALID_RECEIPT, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Replaces only an empty file, or an earlier copy of the same move's receipt. */
+    static void writeReceipt(Path file, ReceiptJson receipt) throws IOException {
+        if (Files.isRegularFile(file) && Files.size(file) > 0) {
+            CommandException.requireArgument(
+                    Files.size(file) <= MAX_FILE_BYTES
+                            && Files.readString(file, StandardCharsets.ISO_8859_1)
+                                    .contains('"' + receipt.moveId() + '"'),
+                    file + " exists and is not the receipt of this move, so it is not overwritten");
+        }
+        CommandFiles.writeJson(file, receipt);
     }
 
     private static Optional<Signed> parseBinary(byte[] document) {

@@ -2,12 +2,14 @@ package io.domicile.cli.operator;
 
 import static io.domicile.server.pki.CertificateAuthority.DEFAULT_VALIDITY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import io.domicile.cli.CommandResult;
+import io.domicile.cli.console.Console;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.client.Move;
 import io.domicile.client.SignedReceipt;
@@ -25,6 +27,9 @@ import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.MoveJson;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class ReceiptCommandTest {
     private static final String MOVE_ID = "0".repeat(32) + "-1";
@@ -72,6 +78,31 @@ class ReceiptCommandTest {
                 .assertFailure("invalid_receipt", "another customer");
         CommandResult.runCommand("receipt", "verify", file, "--ca", caFile, "--customer", "eu:ada")
                 .assertFailure("invalid_argument", "--cluster-secret");
+    }
+
+    @Test
+    void namesDestinationOfMove() throws IOException {
+        byte[] document = StrictJson.encode(MoveJson.of(createMove(createReceipt(XFS))));
+
+        assertThat(verifyDocument(document, "text").assertSuccess().output())
+                .contains("move " + MOVE_ID + " to us left no copy in eu");
+    }
+
+    @Test
+    void receiptOptionReplacesOnlyReceiptOfSameMove() throws IOException {
+        Path file = directory.resolve("receipt.json");
+        MoveOptions options = CommandLine.populateCommand(new MoveOptions(), "--receipt=" + file);
+        PrintStream output = new PrintStream(OutputStream.nullOutputStream());
+        Console console = new Console(InputStream.nullInputStream(), output, output);
+        Move move = createMove(createReceipt(XFS));
+        options.printMove(console, _ -> move, move);
+        options.printMove(console, _ -> move, move);
+        String otherReceipt = Files.readString(file).replace(MOVE_ID, MOVE_ID + "0");
+        Files.writeString(file, otherReceipt);
+
+        assertThatThrownBy(() -> options.printMove(console, _ -> move, move)).hasMessageContaining("not overwritten");
+
+        assertThat(file).hasContent(otherReceipt);
     }
 
     @Test

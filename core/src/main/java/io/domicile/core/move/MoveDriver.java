@@ -68,6 +68,7 @@ public final class MoveDriver {
 
     private final class Progress {
         final long number = progressCount++;
+        final long startMillis = clock.getNowMillis();
         final LoopScheduler.Task task;
         final Map<Integer, Settlement> settlements = new HashMap<>();
         final ErasureAnnouncement announcement = new ErasureAnnouncement(clock, border);
@@ -307,6 +308,14 @@ public final class MoveDriver {
     /** Returns the customers whose moves this shard drives, by a number that rises with the time at which it began to. */
     public NavigableMap<Long, Digest> getMovingCustomers() {
         return Collections.unmodifiableNavigableMap(movingCustomers);
+    }
+
+    /** Returns the time since this shard began to drive the first of {@link #getMovingCustomers}, or 0 without one. */
+    public long measureOldestMoveAgeMillis() {
+        Progress oldest = movingCustomers.isEmpty()
+                ? null
+                : progressByCustomer.get(movingCustomers.firstEntry().getValue());
+        return oldest == null ? 0 : clock.getNowMillis() - oldest.startMillis;
     }
 
     public List<MoveStatus> listUnfinishedMoves(Digest digest) {

@@ -204,6 +204,11 @@ public final class NodeMetrics {
         Gauge moves = createGauge("domicile_unfinished_moves", "Unfinished moves that the shard drives")
                 .labelNames("shard")
                 .register(current);
+        Gauge moveAge = createGauge(
+                        "domicile_oldest_move_age_seconds",
+                        "Time for which the shard has driven its oldest unfinished move")
+                .labelNames("shard")
+                .register(current);
         Gauge damaged = createGauge("domicile_damaged_customers", "Customers whose records the shard has yet to repair")
                 .labelNames("shard")
                 .register(current);
@@ -252,6 +257,7 @@ public final class NodeMetrics {
                                 groups.labelValues(shard, classifyGroup(group)).inc());
                 customers.labelValues(shard).set((double) status.getCustomerCount());
                 moves.labelValues(shard).set(status.getMovingCustomerCount());
+                moveAge.labelValues(shard).set((double) status.getOldestMoveAgeMillis() / 1e3);
                 quarantined.labelValues(shard).set(status.getQuarantinedCustomerCount());
                 damaged.labelValues(shard).set(status.getDamagedCustomerCount());
                 storage.labelValues(shard, "store").set((double) status.getStoredBytes());

@@ -7,6 +7,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** No move finishes while a region is down, and each unfinished one takes memory at its leader. */
@@ -29,6 +30,20 @@ class UnfinishedMoveLimitTest {
             assertThat(eraseCustomer(script, script.neighbors.getFirst()).hasMove())
                     .isTrue();
             script.write(EU, "key", "new");
+        });
+    }
+
+    @Test
+    void reportsAgeOfOldestUnfinishedErasure() {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            script.getNode(EU, 2).holdDown(true);
+            assertThat(eraseCustomer(script, script.neighbors.getFirst()).hasMove())
+                    .isTrue();
+
+            script.runForMillis(5_000);
+
+            assertThat(List.of(script.getNode(EU, 0), script.getNode(EU, 1)))
+                    .anyMatch(node -> node.findShard(0).getStatus().getOldestMoveAgeMillis() >= 4_000);
         });
     }
 
