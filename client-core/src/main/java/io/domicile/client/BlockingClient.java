@@ -41,6 +41,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.listCustomers(query));
     }
 
+    CustomerPage listDigests(CustomerQuery query) {
+        return awaitResult(() -> client.listDigests(query));
+    }
+
     public List<String> openFeed(FeedStart start) {
         return awaitResult(() -> client.openFeed(start));
     }

@@ -24,7 +24,7 @@ final class CustomerPager {
         cursors = new ListCursors(new CursorCodec(topology.clusterId(), decoder.getJurisdiction()));
     }
 
-    CompletableFuture<CustomerPage> readPage(CustomerQuery query) {
+    CompletableFuture<CustomerPage> readPage(CustomerQuery query, boolean omitsIds) {
         ListCursors.Position start;
         try {
             start = cursors.decodePosition(query);
@@ -37,6 +37,7 @@ final class CustomerPager {
                 .setLastDigestLow(last.low())
                 .setLimit(query.limit())
                 .setQuarantinedOnly(query.quarantinedOnly())
+                .setOmitsIds(omitsIds)
                 .build();
         return sender.unwrapFailure(new ListCollector(topology, command, this::sendRequest, System::nanoTime)
                 .collectPage(start.next())

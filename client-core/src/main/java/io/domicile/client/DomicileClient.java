@@ -160,7 +160,11 @@ public final class DomicileClient implements AutoCloseable {
      * customer who resides here throughout exactly once. It can take 500 ms more than the request timeout. Needs role admin or feed.
      */
     public CompletableFuture<CustomerPage> listCustomers(CustomerQuery query) {
-        return pager.readPage(query);
+        return pager.readPage(query, /* omitsIds= */ false);
+    }
+
+    CompletableFuture<CustomerPage> listDigests(CustomerQuery query) {
+        return pager.readPage(query, /* omitsIds= */ true);
     }
 
     /** Returns the digest by which feeds, listings and receipts name a customer. */

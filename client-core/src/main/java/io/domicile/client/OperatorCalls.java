@@ -66,6 +66,11 @@ public final class OperatorCalls {
         return client.sendRequest(request);
     }
 
+    /** Like {@link BlockingClient#listCustomers}, but the nodes send no customer id. */
+    public static CustomerPage listDigests(DomicileClient client, CustomerQuery query) {
+        return client.asBlocking().listDigests(query);
+    }
+
     /** Sends one part of a restore, which may come from a backup. */
     public static Placement restoreRecords(BlockingClient client, RestoreRecords part) {
         return client.restoreRecords(part);

@@ -14,7 +14,7 @@ public enum Permission {
     ACCESS_DATA,
     /** Re-homing a customer by a command. */
     REHOME,
-    /** Replacing the records of a customer, and reading backups. */
+    /** Replacing the records of a customer, reading backups, and adding and removing their agents. */
     RESTORE_DATA,
     /** Listing customers. The entries have ids only with {@link #READ_FEED}. */
     LIST_DIGESTS,

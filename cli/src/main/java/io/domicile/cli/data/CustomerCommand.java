@@ -71,7 +71,7 @@ public final class CustomerCommand {
             @Mixin CustomerOptions customer,
             @Option(names = "--after-version", paramLabel = "VERSION", description = "Omit the changes up to VERSION.")
                     long afterVersion) {
-        try (Router router = customer.connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+        try (Router router = customer.connection.connectForContents(Role.FEED, UnaryOperator.identity())) {
             CustomerChanges page = new CustomerChanges(List.of(), false, afterVersion, true);
             while (page.hasMore()) {
                 long version = page.version();

@@ -100,19 +100,19 @@ public record ClusterDirectory(Path root, Topology topology) {
     }
 
     /**
-     * Returns {@code preferred} if the directory has its key. A directory that was handed to one team may have only that
-     * of a lesser role, which is then returned.
+     * Returns the role for a command that needs {@code required}. A directory that was handed to one team may have only the key of
+     * a lesser role, which is then returned.
      */
-    public Role selectRole(String region, Role preferred) {
-        return Stream.of(
-                        preferred,
-                        preferred == Role.APP ? Role.READER : Role.OPERATOR,
-                        Role.FEED,
-                        Role.OPERATOR,
-                        Role.READER)
+    public Role selectRole(String region, Role required) {
+        List<Role> candidates = switch (required) {
+            case APP -> List.of(Role.APP, Role.ADMIN, Role.READER, Role.FEED, Role.OPERATOR);
+            case FEED -> List.of(Role.ADMIN, Role.FEED, Role.OPERATOR, Role.READER);
+            default -> List.of(required, Role.OPERATOR, Role.FEED, Role.READER);
+        };
+        return candidates.stream()
                 .filter(role -> Files.exists(getCredentialFiles(region, role).key()))
                 .findFirst()
-                .orElse(preferred);
+                .orElse(required);
     }
 
     public Topology.Location locateRegion(String region) {

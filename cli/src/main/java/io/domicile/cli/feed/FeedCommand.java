@@ -79,7 +79,7 @@ public final class FeedCommand {
 
     @Command(name = "read", description = "Print the events up to now as JSON Lines.")
     void readFeed(@Mixin FeedPrinter printer, @Mixin ConnectionOptions connection) throws IOException {
-        try (Router router = connection.connectForContents(Role.ADMIN, UnaryOperator.identity())) {
+        try (Router router = connection.connectForContents(Role.FEED, UnaryOperator.identity())) {
             printer.printFeed(
                     console, router.getClient(selectJurisdiction(router)).asBlocking());
         }

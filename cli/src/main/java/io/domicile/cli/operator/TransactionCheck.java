@@ -92,7 +92,7 @@ final class TransactionCheck {
     private void checkCustomers(CustomerQuery first, long afterTime, Set<PartialTransaction> found) {
         long customerCount = 0;
         for (Optional<CustomerQuery> query = Optional.of(first); query.isPresent(); ) {
-            CustomerPage page = client.asBlocking().listCustomers(query.get());
+            CustomerPage page = OperatorCalls.listDigests(client, query.get());
             runInBatches(
                     page.customers().stream().map(CustomerPage.Entry::digest),
                     digest -> auditor.checkCustomer(digest, afterTime),

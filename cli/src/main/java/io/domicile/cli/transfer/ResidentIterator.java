@@ -2,11 +2,15 @@ package io.domicile.cli.transfer;
 
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.CustomerPage;
 import io.domicile.client.CustomerQuery;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Permission;
+import io.domicile.protocol.Role;
+import io.domicile.transport.Credentials;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -74,6 +78,7 @@ final class ResidentIterator implements Iterator<InputCustomer> {
     }
 
     private void readPage(String jurisdiction) {
+        requireListedIds(router.getCredentials(jurisdiction));
         CustomerPage page;
         try {
             page = Retries.sendRequest(
@@ -93,6 +98,17 @@ final class ResidentIterator implements Iterator<InputCustomer> {
         }
         query = page.nextQuery().orElse(FIRST_QUERY);
         jurisdictionIndex += page.nextQuery().isEmpty() ? 1 : 0;
+    }
+
+    /** The listing of an operator succeeds, and has no ids, like that of damaged customers. */
+    private static void requireListedIds(CredentialFiles files) {
+        Role role = Credentials.load(files.ca(), files.cert(), files.key())
+                .identity()
+                .role();
+        if (!role.hasPermission(Permission.READ_FEED)) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED, role.describeRefusal("export --all", Permission.READ_FEED));
+        }
     }
 
     private boolean isExported(String jurisdiction, Digest digest) {

@@ -153,6 +153,7 @@ public final class RequestHandler {
                     request.toMessage(),
                     request.getRemainingMillis(),
                     role.hasPermission(Permission.READ_FEED)
+                                    && !request.toMessage().getListCustomers().getOmitsIds()
                             ? call
                             : response -> call.accept(CustomerLister.removeIds(response)));
         } else if (request.getCommandCase() == Request.CommandCase.READ_CHANGES) {

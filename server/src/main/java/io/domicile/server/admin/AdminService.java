@@ -13,6 +13,7 @@ import io.domicile.core.catalog.NodeCapacity;
 import io.domicile.core.catalog.Obstacles;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.Permission;
 import io.domicile.protocol.Topology;
 import io.domicile.server.audit.AuditLog;
 import io.domicile.server.audit.Order;
@@ -108,6 +109,12 @@ public final class AdminService {
     }
 
     private Object dispatchRequest(CatalogSession session, Identity caller, AdminRequest request) {
+        if ((request instanceof AdminRequest.AddBackup || request instanceof AdminRequest.RemoveBackup)
+                && !caller.role().hasPermission(Permission.RESTORE_DATA)) {
+            throw new DomicileException(
+                    ErrorCode.PERMISSION_DENIED,
+                    caller.role().describeRefusal("adding or removing a backup agent", Permission.RESTORE_DATA));
+        }
         return switch (request) {
             case AdminRequest.AddNode add ->
                 addNodes(session, add.known(), topology -> MapEdits.addNode(topology, add.region(), add.address()));

@@ -1,11 +1,22 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.cli.connection.Router;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.client.CustomerQuery;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.OperatorCalls;
+import io.domicile.protocol.Role;
+import io.domicile.protocol.Topology;
+import io.domicile.server.admin.AdminRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,7 +60,47 @@ class RolesIT {
         for (String command : List.of("get %s key", "scan %s", "put %s key 1", "export %s", "customer changes %s")) {
             assertDenied(command.formatted(customerId) + " --region us-1");
         }
+        assertDenied("export --all --region us-1");
         runCommand("customer erase " + customerId + " --wait").requireSuccess();
+    }
+
+    @Test
+    void operatorChangesNoBackupAgent() throws IOException {
+        copyCredentials("operator");
+        ClusterDirectory operatorDirectory = ClusterDirectory.open(directory);
+        Topology.Backup backup = new Topology.Backup("vault", "eu-1", "127.0.0.1", 1, "0123456789abcdef", 60, false);
+
+        try (Router router = Router.connectDirectory(operatorDirectory, null, Role.ADMIN, UnaryOperator.identity())) {
+            for (AdminRequest request :
+                    List.of(new AdminRequest.RemoveBackup("vault"), new AdminRequest.AddBackup(backup))) {
+                assertThatThrownBy(() -> router.getAdminClient("eu").executeRequest(request, Topology.class))
+                        .hasFieldOrPropertyWithValue("code", "permission_denied");
+            }
+        }
+    }
+
+    @Test
+    void commandSelectsSufficientRoleOfDirectory() throws IOException {
+        String customerId = createCustomer("br:roles-feed");
+        copyCredentials("operator");
+        copyCredentials("feed");
+
+        assertThat(runCommand("export --all --region br-1").stdout()).contains(customerId, SECRET);
+        runCommand("node list").requireSuccess();
+
+        copyCredentials("admin");
+        runCommand("put " + customerId + " key 1").requireSuccess();
+    }
+
+    @Test
+    void digestListingOmitsIdsForAdmin() {
+        createCustomer("br:roles-digest");
+
+        try (DomicileClient client = CLUSTER.openClient("br-1", "admin")) {
+            assertThat(OperatorCalls.listDigests(client, CustomerQuery.DEFAULT).customers())
+                    .isNotEmpty()
+                    .allMatch(entry -> entry.id().isEmpty());
+        }
     }
 
     @Test
@@ -81,13 +132,16 @@ class RolesIT {
     }
 
     private void copyCredentials(String role) throws IOException {
-        Files.copy(CLUSTER.getDirectory().resolve("cluster.json"), directory.resolve("cluster.json"));
+        Files.copy(
+                CLUSTER.getDirectory().resolve("cluster.json"),
+                directory.resolve("cluster.json"),
+                StandardCopyOption.REPLACE_EXISTING);
         for (String region : (Iterable<String>) CLUSTER.readStatus().required("credentials")::fieldNames) {
             Path target =
                     Files.createDirectories(directory.resolve("credentials").resolve(region));
             for (String field : List.of("ca", "cert", "key")) {
                 Path file = CLUSTER.getCredentialFile(region, role, field);
-                Files.copy(file, target.resolve(file.getFileName()));
+                Files.copy(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
             }
         }
     }
