@@ -76,6 +76,7 @@ abstract class UpgradeIT {
         prepareDisks();
         JsonNode moveDone = finishMove("move", "eu:moved", "--home", "us-2");
         JsonNode erasureDone = finishMove("erase", "eu:erased");
+        postponeCheckpoint();
         writeUncheckpointedData();
         JsonNode clientResult = depositWithJavaClient();
         recordExpectedState();
@@ -119,6 +120,13 @@ abstract class UpgradeIT {
 
     /** Gives disks a history that is particular to one release. All nodes run before and after the call. */
     void prepareDisks() throws IOException {}
+
+    /** Keeps a release from saving the next writes in its store. */
+    void postponeCheckpoint() throws IOException {}
+
+    String getWrongSecretError() {
+        return "the stored customers were created with another one";
+    }
 
     static void replaceDisk(String region) {
         CLUSTER.runLocal("kill", region);
@@ -211,7 +219,7 @@ abstract class UpgradeIT {
     }
 
     /** Fills the log of the payer's shard until a checkpoint starts. */
-    private void checkpointEu() throws IOException {
+    void checkpointEu() throws IOException {
         Path valueFile = Files.write(directory.resolve("value"), new byte[LARGE_VALUE_BYTES]);
         for (int bytes = 0; bytes < RELEASE_CHECKPOINT_BYTES; bytes += LARGE_VALUE_BYTES) {
             euAdmin.putRecord("eu:payer", "deleted-filler", "@" + valueFile);
@@ -270,14 +278,14 @@ abstract class UpgradeIT {
                 .isTrue();
     }
 
-    /** No other node runs, so only the stored customers can reveal it. */
+    /** No other node runs, so only the data directory can reveal it. */
     private void assertWrongSecretIsRefused() throws IOException {
         Path secretFile = getDataDirectory("eu-1").resolveSibling("cluster.secret");
         String secret = Files.readString(secretFile);
         Files.writeString(secretFile, "cd".repeat(32));
 
         assertThat(CLUSTER.runCommand("local", "restart", "eu-1").stderr())
-                .contains("the stored customers were created with another one");
+                .contains(getWrongSecretError());
 
         Files.writeString(secretFile, secret);
     }
