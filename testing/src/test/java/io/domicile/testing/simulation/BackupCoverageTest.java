@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.backup.BackupException;
 import io.domicile.protocol.wire.BackupVerification;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
 import java.util.List;
@@ -136,6 +137,37 @@ class BackupCoverageTest {
             backups.script.runForMillis(10_000);
 
             checkValue(backups.readExactValues(EU, time), "old");
+        });
+    }
+
+    /** The clocks of {@code us} are never wrong. Its agent is down until they have passed the time that an arrival has brought. */
+    @Test
+    @ExpectedToFail(
+            value = "The agent detects a jump of the commit times only while they are ahead of the clocks",
+            withExceptions = KnownBugException.class)
+    void returnsNoOldStateAfterArrivalFromFastClocks() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            Customer mover = backups.transfers.payer;
+            long stepMillis = 20_000;
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            stepClocks(script, stepMillis);
+            backups.transfers.call(EU, mover, TransferScript.createMove(mover, "us"));
+            script.waitUntil(() -> backups.transfers.findBalance(US, mover).isPresent());
+            script.write(US, "key", "new");
+            long wallTime = backups.takeTime(US);
+            script.runForMillis(stepMillis);
+
+            backups.getAgent(US).start();
+            backups.waitForRestorePoint(US);
+
+            try {
+                checkValue(TimeJumpTest.readValues(script, backups.getAgent(US), wallTime), "new");
+            } catch (BackupException refusal) {
+                assertThat(refusal).hasMessageContaining("clocks");
+            }
         });
     }
 

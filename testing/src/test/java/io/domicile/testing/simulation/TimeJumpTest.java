@@ -64,7 +64,7 @@ class TimeJumpTest {
         return MILLISECONDS.toMicros(ExpirySteps.getWallMillis(script));
     }
 
-    private static List<String> readValues(FaultScript script, SimulatedBackupAgent agent, long wallTime) {
+    static List<String> readValues(FaultScript script, SimulatedBackupAgent agent, long wallTime) {
         Digest digest = script.customer.digest();
         BackupQuery query = BackupQuery.newBuilder()
                 .setTime(wallTime)
