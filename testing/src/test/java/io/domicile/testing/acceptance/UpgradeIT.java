@@ -284,8 +284,7 @@ abstract class UpgradeIT {
         String secret = Files.readString(secretFile);
         Files.writeString(secretFile, "cd".repeat(32));
 
-        assertThat(CLUSTER.runCommand("local", "restart", "eu-1").stderr())
-                .contains(getWrongSecretError());
+        assertThat(CLUSTER.runCommand("local", "restart", "eu-1").stderr()).contains(getWrongSecretError());
 
         Files.writeString(secretFile, secret);
     }
