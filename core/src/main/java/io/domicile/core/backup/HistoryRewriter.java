@@ -75,10 +75,12 @@ final class HistoryRewriter implements Repository.WriteObserver {
             return;
         }
         if (Objects.equals(header.pendingPurge(), rewrite.header.pendingPurge())) {
-            rewrite.target.add(mutations.stream()
-                    .filter(mutation -> !mutation.getKey().equals(Versions.CHAINS)
-                            && rewrite.retainsKey(Slice.copyOf(mutation.getKey())))
-                    .toList());
+            repository.addToHistory(
+                    rewrite.target,
+                    mutations.stream()
+                            .filter(mutation -> !mutation.getKey().equals(Versions.CHAINS)
+                                    && rewrite.retainsKey(Slice.copyOf(mutation.getKey())))
+                            .toList());
         } else {
             discardRewrite();
         }
@@ -93,8 +95,7 @@ final class HistoryRewriter implements Repository.WriteObserver {
         ChainSelector.Selection state =
                 ChainSelector.selectState(listRetainedChains(digest, header), progress, progress.getRestorePoint());
         if (state != null && state.match() != BackupMatch.BACKUP_MATCH_LATER) {
-            openRewrite = new Rewrite(
-                    digest, header, store.beginImport(digest, header.storeGeneration() + 1), Versions.WRITES);
+            openRewrite = new Rewrite(digest, header, repository.beginHistory(digest, header), Versions.WRITES);
         }
     }
 
@@ -107,12 +108,13 @@ final class HistoryRewriter implements Repository.WriteObserver {
                         sliceBytes,
                         record -> !rewrite.retainsKey(record.getKey()) || records.add(record.toMessage()))
                 .nextKey();
-        rewrite.target.add(records);
+        repository.addToHistory(rewrite.target, records);
         if (nextKey != null) {
             openRewrite = new Rewrite(rewrite.digest, rewrite.header, rewrite.target, nextKey);
             return;
         }
-        rewrite.target.add(List.of(Repository.encodeChains(listRetainedChains(rewrite.digest, rewrite.header))));
+        repository.addToHistory(
+                rewrite.target, List.of(Repository.encodeChains(listRetainedChains(rewrite.digest, rewrite.header))));
         repository.replaceHistory(repository.readHeader(rewrite.digest), rewrite.target);
         openRewrite = null;
     }

@@ -104,7 +104,16 @@ final class Repository {
         }
     }
 
-    /** Atomically erases the history of {@code previous}, and installs {@code history}, which has the next store generation. */
+    /** Starts an invisible history, in the store generation that follows that of {@code header}. */
+    RecordStore.Import beginHistory(Digest digest, StoredHeader header) {
+        return store.beginImport(digest, header.eraseHistory().storeGeneration());
+    }
+
+    void addToHistory(RecordStore.Import history, List<StoredRecord> mutations) {
+        history.add(mutations);
+    }
+
+    /** Atomically erases the history of {@code previous}, and installs a result of {@link #beginHistory}. */
     void replaceHistory(StoredHeader previous, RecordStore.Import history) {
         erasureCount++;
         history.install(

@@ -33,7 +33,8 @@ class ApplierRulesTest {
     @ParameterizedTest
     @ValueSource(strings = {"add", "install"})
     void onlyCustomersUsesAnImport(String methodName) {
-        assertThat(listOtherCallers(RecordStore.Import.class, methodName)).containsOnly("Customers", "ShardSeeder");
+        assertThat(listOtherCallers(RecordStore.Import.class, methodName))
+                .containsOnly("Customers", "Repository", "ShardSeeder");
     }
 
     @ParameterizedTest

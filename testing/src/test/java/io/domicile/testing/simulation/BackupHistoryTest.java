@@ -240,14 +240,7 @@ class BackupHistoryTest {
     void keepsHistoryOfLostCustomerWhoIsRestoredWhileAgentIsDown() {
         runWithBackups(HOUR_SECONDS, (script, checkers) -> {
             SimulatedBackupAgent agent = checkers.get(US).agent;
-            // After an aborted arrival, the recovery raises the generation above that of the backup's records.
-            script.cutLinks((from, to) -> from.jurisdiction == US && to.jurisdiction == EU);
-            int abortedAttempt = script.startMove(EU, US);
-            script.abortMove(EU, abortedAttempt);
-            script.healLinks();
-            script.waitForMove(abortedAttempt, MoveState.MOVE_STATE_ABORTED);
-            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, US);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> snapshots = BackupTest.moveAfterAbortedArrival(script);
             script.write(US, "key", "payment");
             long time = awaitNewRestorePoint(script, agent);
             agent.stop(false);

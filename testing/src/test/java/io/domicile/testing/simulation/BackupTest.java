@@ -428,14 +428,7 @@ class BackupTest {
     void keepsLostCustomerUntilItIsErased() {
         runWithBackups(HOUR_SECONDS, (script, checkers) -> {
             SimulatedBackupAgent agent = checkers.get(US).agent;
-            // After an aborted arrival, the recovery raises the generation above that of the backup's records.
-            script.cutLinks((from, to) -> from.jurisdiction == US && to.jurisdiction == EU);
-            int abortedAttempt = script.startMove(EU, US);
-            script.abortMove(EU, abortedAttempt);
-            script.healLinks();
-            script.waitForMove(abortedAttempt, MoveState.MOVE_STATE_ABORTED);
-            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, US);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> snapshots = moveAfterAbortedArrival(script);
             awaitBackup(script, checkers.get(US));
 
             LostArrivalRecoveryTest.recoverFromSnapshots(script, US, snapshots);
@@ -491,6 +484,21 @@ class BackupTest {
             checkers.forEach(checker -> awaitBackup(script, checker));
             steps.accept(script, checkers);
         });
+    }
+
+    /**
+     * Moves the customer to {@code us}, and returns the disks there from before its arrival. They have an aborted one, so their
+     * recovery raises the generation above that of the backup's records.
+     */
+    static List<SimulatedDisk.Snapshot> moveAfterAbortedArrival(FaultScript script) {
+        script.cutLinks((from, to) -> from.jurisdiction == US && to.jurisdiction == EU);
+        int abortedAttempt = script.startMove(EU, US);
+        script.abortMove(EU, abortedAttempt);
+        script.healLinks();
+        script.waitForMove(abortedAttempt, MoveState.MOVE_STATE_ABORTED);
+        List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, US);
+        script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        return snapshots;
     }
 
     static int startPurge(FaultScript script) {
