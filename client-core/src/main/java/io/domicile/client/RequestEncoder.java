@@ -176,6 +176,7 @@ final class RequestEncoder {
                 .setPreviousEpoch(options.previousEpoch())
                 .setHasMore(options.hasMore())
                 .setAcceptsLostKeys(options.acceptsLostKeys());
+        options.exportVersion().ifPresent(restore::setExportVersion);
         for (Operation put : puts) {
             ProtoWriter writer = new ProtoWriter(put.getEncodedBytes());
             put.writeFields(writer);

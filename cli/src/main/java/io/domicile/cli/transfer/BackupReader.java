@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads customers from the backup agent of the jurisdiction in which each resides. Thread-safe. */
@@ -38,8 +39,12 @@ final class BackupReader implements AutoCloseable {
      *
      * @param summary the first part, without which {@code records} says nothing
      * @param records in key order
+     * @param allRecordsReader reads that state again, with its system records
      */
-    record State(BackupCustomer summary, Iterator<StoredRecord> records) {}
+    record State(
+            BackupCustomer summary,
+            Iterator<StoredRecord> records,
+            Supplier<Iterator<StoredRecord>> allRecordsReader) {}
 
     private record Agent(BackupClient client, long time) {}
 
@@ -66,6 +71,10 @@ final class BackupReader implements AutoCloseable {
 
     /** Fails unless the backup has the state of the time, or no later one. A customer who has left fails with a hint. */
     State readCustomer(DomicileClient client, String customerId) {
+        return readState(client, customerId, /* includesSystemRecords= */ false);
+    }
+
+    private State readState(DomicileClient client, String customerId, boolean includesSystemRecords) {
         Digest digest = client.computeDigest(customerId);
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
         Iterator<BackupCustomer> parts = agent.client.readCustomers(BackupQuery.newBuilder()
@@ -76,10 +85,19 @@ final class BackupReader implements AutoCloseable {
                 .setLastDigestHigh(digest.high())
                 .setLastDigestLow(digest.low())
                 .setCountsLaterWrites(countsLaterWrites)
+                .setIncludesSystemRecords(includesSystemRecords)
                 .build());
         BackupCustomer first = parts.hasNext() ? parts.next() : BackupCustomer.getDefaultInstance();
         requireState(agent, first);
-        return new State(first, new Iterator<>() {
+        return new State(
+                first,
+                iterateRecords(first, parts),
+                () -> readState(client, customerId, /* includesSystemRecords= */ true)
+                        .records());
+    }
+
+    private static Iterator<StoredRecord> iterateRecords(BackupCustomer first, Iterator<BackupCustomer> parts) {
+        return new Iterator<>() {
             private Iterator<StoredRecord> records = first.getRecordsList().iterator();
             private boolean isLastPart = first.getLast();
 
@@ -100,7 +118,7 @@ final class BackupReader implements AutoCloseable {
                 }
                 return records.next();
             }
-        });
+        };
     }
 
     @Override

@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +39,7 @@ public final class CustomerRestorer {
     private final PartSender sender;
     private final Consumer<String> confirmer;
     private final List<Operation> pendingPuts = new ArrayList<>();
+    private final LongSummaryStatistics versions = new LongSummaryStatistics();
     private long pendingBytes;
     private long recordCount;
     private boolean hasLine;
@@ -108,6 +111,7 @@ public final class CustomerRestorer {
 
     private void addBatch(ImportWindow.Batch batch) {
         hasLine = true;
+        versions.combine(batch.versions());
         for (Operation put : batch.operations()) {
             if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS
                     || pendingBytes + put.getEncodedBytes() > Limits.MAX_TRANSACTION_BYTES) {
@@ -120,15 +124,17 @@ public final class CustomerRestorer {
     }
 
     private void sendPart(boolean hasMore) {
+        OptionalLong exportVersion = OptionalLong.of(versions.getMin() > 0 ? Math.max(0, versions.getMax()) : 0);
         try {
-            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, /* acceptsLostKeys= */ false));
+            epoch = sender.sendPart(
+                    pendingPuts, new RestoreOptions(epoch, hasMore, /* acceptsLostKeys= */ false, exportVersion));
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.RECORDS_DAMAGED) {
                 throw e;
             }
             confirmer.accept(e.getDetail());
             acceptsLostKeys = true;
-            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, acceptsLostKeys));
+            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, acceptsLostKeys, exportVersion));
         }
         pendingPuts.clear();
         pendingBytes = 0;

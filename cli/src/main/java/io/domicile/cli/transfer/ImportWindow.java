@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +53,15 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param operations empty if the lines only create the customer
      * @param lineNumbers includes the lines that the operations override; the last is the highest
      * @param lineNumbersByKey the part of {@code lineNumbers} that has each key; it may have other keys too
+     * @param versions of the records with this target in the window; a line without one counts as 0
      */
     record Batch(
             Target target,
             List<String> keys,
             List<Operation> operations,
             List<Long> lineNumbers,
-            Map<String, List<Long>> lineNumbersByKey) {
+            Map<String, List<Long>> lineNumbersByKey,
+            LongSummaryStatistics versions) {
         long countBytes() {
             return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
         }
@@ -71,7 +75,9 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             long lineNumber,
             @Nullable String key,
             @Nullable Operation operation,
-            int byteCount) implements ParsedLine {}
+            int byteCount,
+            long version)
+            implements ParsedLine {}
 
     /** A line with only a bracket of a JSON array. */
     private record Bracket() implements ParsedLine {}
@@ -147,7 +153,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
-            return new Entry(target, line.number(), null, null, 0);
+            return new Entry(target, line.number(), null, null, 0, 0);
         }
         // One bad operation would fail the other lines of its transaction, so the limits are checked here.
         requireArgument(!key.isEmpty(), "field 'key' is empty");
@@ -161,7 +167,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 line.number(),
                 key,
                 expiresAt == null ? put : put.withDeadline(OperationJson.parseDeadline(expiresAt)),
-                value.size());
+                value.size(),
+                Objects.requireNonNullElse(fields.version(), 0L));
     }
 
     /** Database shells print a JSON array with one element per line. */
@@ -222,7 +229,12 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
 
     private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
         Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
-        Batch batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey);
+        LongSummaryStatistics versions = entries.stream()
+                .filter(entry -> entry.key() != null)
+                .mapToLong(Entry::version)
+                .summaryStatistics();
+        Batch batch =
+                new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey, versions);
         batches.add(batch);
         long byteCount = 0;
         for (Entry entry : entries) {
@@ -238,7 +250,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 continue;
             }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
-                batch = new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey);
+                batch = new Batch(
+                        target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey, versions);
                 batches.add(batch);
                 byteCount = 0;
             }

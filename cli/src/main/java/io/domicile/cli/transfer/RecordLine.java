@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param home where a missing customer is created; the line is never sent to another jurisdiction than this region's
  * @param value UTF-8 text
- * @param version written by an export and ignored by an import, because the cluster assigns versions
+ * @param version written by an export; only a restore reads it, because the cluster assigns versions
  * @param expiresAt the deadline of the record, in RFC 3339 format
  * @param pinned if true, the customer is pinned to {@code home}
  */

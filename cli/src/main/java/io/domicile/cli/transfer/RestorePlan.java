@@ -18,6 +18,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,8 +43,8 @@ final class RestorePlan implements Closeable {
 
     private final DomicileClient client;
     private final String customerId;
-    private final MutationSorter present =
-            new MutationSorter(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), MAX_SORT_BUFFER_BYTES);
+    private final MutationSorter present = createSorter();
+    private final MutationSorter resultBuffer = createSorter();
     private final RestoreRecords.Builder part = RestoreRecords.newBuilder();
     private @Nullable Long version;
     private @Nullable StoredRecord nextRestored;
@@ -82,11 +83,21 @@ final class RestorePlan implements Closeable {
         if (version != null) {
             part.setExpectedVersion(version);
         }
+        // Only damage or a recovery makes a customer lack idempotency keys that its backup has.
+        BackupResults results = new BackupResults(
+                version == null || backup.summary().getPrecedesRecovery()
+                        ? backup.allRecordsReader().get()
+                        : Collections.emptyIterator(),
+                resultBuffer);
+        StoredRecord restores = results.getRestores();
+        part.setRestoreHistory(restores == null ? ByteString.EMPTY : restores.getValue());
         Effect effect = visitDifferences(backup, this::addOperation);
+        results.visitResults(this::addResult);
         // Equal records can hide later writes, whose idempotency keys must be undone. The agent may lack the latest
         // ones.
         if (!effect.changesNothing()
                 || effect.undoneWriteCount() > 0
+                || part.getResultsCount() > 0
                 || part.getExpectedVersion() != part.getRestoredVersion()) {
             sendPart(/* hasMore= */ false);
         }
@@ -100,7 +111,9 @@ final class RestorePlan implements Closeable {
 
     @Override
     public void close() throws IOException {
-        present.close();
+        try (resultBuffer) {
+            present.close();
+        }
     }
 
     private Effect visitDifferences(BackupReader.State backup, Consumer<Operation> visitor) throws IOException {
@@ -153,25 +166,43 @@ final class RestorePlan implements Closeable {
     }
 
     private void addOperation(Operation operation) {
-        if (part.getOperationsCount() == Limits.MAX_RESTORED_RECORDS
-                || partBytes + operation.getSerializedSize() > Limits.MAX_TRANSACTION_BYTES) {
+        reserveBytes(operation.getSerializedSize());
+        part.addOperations(operation);
+    }
+
+    private void addResult(StoredRecord result) {
+        reserveBytes(result.getSerializedSize());
+        part.addResults(result);
+    }
+
+    /** Sends the part if it has no space for another record of {@code byteCount}. */
+    private void reserveBytes(int byteCount) {
+        if (part.getOperationsCount() + part.getResultsCount() == Limits.MAX_RESTORED_RECORDS
+                || partBytes + byteCount > Limits.MAX_TRANSACTION_BYTES) {
             sendPart(/* hasMore= */ true);
         }
-        part.addOperations(operation);
-        partBytes += operation.getSerializedSize();
+        partBytes += byteCount;
     }
 
     private void sendPart(boolean hasMore) {
         RestoreRecords message = part.setHasMore(hasMore).build();
         long epoch = Retries.sendRequest(() -> OperatorCalls.restoreRecords(client.asBlocking(), message))
                 .epoch();
-        part.clearOperations().clearExpectedVersion().setPreviousEpoch(epoch);
+        part.clearOperations()
+                .clearResults()
+                .clearRestoreHistory()
+                .clearExpectedVersion()
+                .setPreviousEpoch(epoch);
         partBytes = 0;
     }
 
     private ExportPage readExportPage(ByteString cursor) {
         Scan scan = Scan.newBuilder().setExportCursor(cursor).build();
         return Retries.sendRequest(() -> OperatorCalls.readExportPage(client.asBlocking(), customerId, scan));
+    }
+
+    private static MutationSorter createSorter() {
+        return new MutationSorter(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), MAX_SORT_BUFFER_BYTES);
     }
 
     private static boolean isBefore(ByteString key, ByteString otherKey) {

@@ -132,6 +132,7 @@ final class RepositoryReader {
         customer.setMatch(selection.match())
                 .setTime(selection.time())
                 .setNextTime(selection.nextTime())
+                .setPrecedesRecovery(chain.getIncarnation() < customer.getPartitionIncarnation())
                 .setVersion(write == null ? chain.getVersion() : Versions.getCustomerVersion(write));
         if (query.getCountsLaterWrites()) {
             long writeCount = repository.countWritesAfter(digest, end, MAX_COUNTED_WRITES);

@@ -1,13 +1,11 @@
 package io.domicile.core.backup;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
-import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
@@ -25,14 +23,6 @@ final class UnversionedResults {
 
     private static final long MAX_SCANNED_BYTES = 32 << 20;
 
-    private static final ByteString UNKNOWN_RESPONSE = Response.newBuilder()
-            .setFailure(
-                    Requests.createFailure(
-                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
-                            "the backup does not say whether its state includes the write of this idempotency key; check the records"))
-            .build()
-            .toByteString();
-
     private UnversionedResults() {}
 
     /** Counts those after {@code cut}, in a bounded scan. */
@@ -43,8 +33,7 @@ final class UnversionedResults {
                     if (version.getKey().compareBytes(Slice.copyOf(Versions.END)) >= 0) {
                         return false;
                     }
-                    count[0] +=
-                            cut.isBefore(Versions.getStamp(version.getKey())) && decodeResult(version) != null ? 1 : 0;
+                    count[0] += cut.isBefore(Versions.getStamp(version.getKey())) && isUnversioned(version) ? 1 : 0;
                     return true;
                 });
         return count[0];
@@ -56,29 +45,24 @@ final class UnversionedResults {
      */
     static @Nullable StoredRecord findUndecidedResult(RecordView version, Stamp cut) {
         Stamp lastResolve = new Stamp(cut.incarnation(), cut.time() + MAX_RESOLVE_DELAY_MICROS);
-        StoredResult result = lastResolve.isBefore(Versions.getStamp(version.getKey())) ? null : decodeResult(version);
-        return result == null
-                ? null
-                : Versions.decodeMutation(version).toBuilder()
-                        .setValue(result.toBuilder()
-                                .setResponse(UNKNOWN_RESPONSE)
-                                .build()
-                                .toByteString())
-                        .build();
+        return !lastResolve.isBefore(Versions.getStamp(version.getKey())) && isUnversioned(version)
+                ? StoredResults.replaceResponse(
+                        Versions.decodeMutation(version),
+                        "the backup does not say whether its state includes the write of this idempotency key; check the records")
+                : null;
     }
 
-    private static @Nullable StoredResult decodeResult(RecordView version) {
+    private static boolean isUnversioned(RecordView version) {
         if (version.getKey().getByte(1) != SystemKeys.FIRST.byteAt(0) || Versions.isDeletion(version)) {
-            return null;
+            return false;
         }
         StoredRecord record = Versions.decodeMutation(version);
         if (!ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))) {
-            return null;
+            return false;
         }
-        StoredResult result = version.getValue().parseMessage(StoredResult.parser());
-        Response response = Slice.copyOf(result.getResponse()).parseMessage(Response.parser());
-        boolean onlyReads =
-                response.hasTransaction() && response.getTransaction().getVersion() < record.getVersion();
-        return onlyReads && !result.getHasOwnVersion() ? result : null;
+        Response response = StoredResults.decodeResponse(record);
+        return response.hasTransaction()
+                && response.getTransaction().getVersion() < record.getVersion()
+                && !version.getValue().parseMessage(StoredResult.parser()).getHasOwnVersion();
     }
 }

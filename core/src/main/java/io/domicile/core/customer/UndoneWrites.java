@@ -2,8 +2,13 @@ package io.domicile.core.customer;
 
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.RestoreHistory;
+import io.domicile.protocol.wire.RestoreHistory.Restore;
 import io.domicile.protocol.wire.StoredRecord;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The system record that says which versions of a customer its restores have undone. It travels with the customer. */
@@ -16,19 +21,26 @@ public final class UndoneWrites {
 
     private UndoneWrites() {}
 
-    /** Returns the record after a restore at {@code version} to the state of {@code restoredVersion}. */
-    public static StoredRecord addRestore(@Nullable StoredRecord previous, long restoredVersion, long version) {
-        RestoreHistory.Builder history = previous == null
-                ? RestoreHistory.newBuilder()
-                : Slice.copyOf(previous.getValue()).parseMessage(RestoreHistory.parser()).toBuilder();
-        if (history.getRestoresCount() == MAX_RESTORE_COUNT) {
-            history.removeRestores(0);
+    /** Returns the record after {@code restore}. A recovery may have removed some of {@code earlierRestores} from {@code previous}. */
+    public static StoredRecord addRestore(
+            @Nullable StoredRecord previous, Collection<Restore> earlierRestores, Restore restore) {
+        NavigableMap<Long, Restore> restoresByVersion = new TreeMap<>();
+        earlierRestores.forEach(each -> restoresByVersion.put(each.getVersion(), each));
+        if (previous != null) {
+            decodeRestores(Slice.copyOf(previous.getValue()))
+                    .forEach(each -> restoresByVersion.put(each.getVersion(), each));
         }
-        history.addRestoresBuilder().setRestoredVersion(restoredVersion).setVersion(version);
+        restoresByVersion.put(restore.getVersion(), restore);
+        while (restoresByVersion.size() > MAX_RESTORE_COUNT) {
+            restoresByVersion.pollFirstEntry();
+        }
         return StoredRecord.newBuilder()
                 .setKey(SystemKeys.RESTORES)
-                .setValue(history.build().toByteString())
-                .setVersion(version)
+                .setValue(RestoreHistory.newBuilder()
+                        .addAllRestores(restoresByVersion.values())
+                        .build()
+                        .toByteString())
+                .setVersion(restore.getVersion())
                 .setExpiresAtMillis(NEVER_MILLIS)
                 .build();
     }
@@ -46,21 +58,39 @@ public final class UndoneWrites {
                 .anyMatch(restore -> restore.getRestoredVersion() <= readVersion && readVersion < restore.getVersion());
     }
 
-    /** A restore to a time before an earlier restore undoes that one too, so its undone writes count again. */
+    /** Assumes that each export has no write after its highest record version. */
     public static boolean isUndone(Slice encodedHistory, long writeVersion) {
-        long ancestorVersion = Long.MAX_VALUE;
-        for (RestoreHistory.Restore restore : decodeRestores(encodedHistory).reversed()) {
-            if (restore.getVersion() <= ancestorVersion) {
-                if (writeVersion > restore.getRestoredVersion()) {
-                    return writeVersion < restore.getVersion();
-                }
-                ancestorVersion = restore.getRestoredVersion();
-            }
-        }
-        return false;
+        return findUndoingRestore(encodedHistory, writeVersion) != null;
     }
 
-    private static List<RestoreHistory.Restore> decodeRestores(Slice encodedHistory) {
+    /** Returns the restore because of which the write {@link #isUndone}, or null. */
+    public static @Nullable Restore findUndoingRestore(Slice encodedHistory, long writeVersion) {
+        return findUndoingRestore(encodedHistory, writeVersion, Restore::getRestoredVersion);
+    }
+
+    /** Assumes that each export has all writes before its restore. */
+    public static boolean isUndoneByBackup(Slice encodedHistory, long writeVersion) {
+        ToLongFunction<Restore> highestVersionReader =
+                restore -> restore.getFromExport() ? restore.getVersion() - 1 : restore.getRestoredVersion();
+        return findUndoingRestore(encodedHistory, writeVersion, highestVersionReader) != null;
+    }
+
+    /** A restore to a time before an earlier restore undoes that one too, so its undone writes count again. */
+    private static @Nullable Restore findUndoingRestore(
+            Slice encodedHistory, long writeVersion, ToLongFunction<Restore> restoredVersionReader) {
+        long ancestorVersion = Long.MAX_VALUE;
+        for (Restore restore : decodeRestores(encodedHistory).reversed()) {
+            if (restore.getVersion() <= ancestorVersion) {
+                ancestorVersion = restoredVersionReader.applyAsLong(restore);
+                if (writeVersion > ancestorVersion) {
+                    return writeVersion < restore.getVersion() ? restore : null;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static List<Restore> decodeRestores(Slice encodedHistory) {
         return encodedHistory.parseMessage(RestoreHistory.parser()).getRestoresList();
     }
 }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
@@ -106,15 +105,11 @@ final class Deduplicator {
         }
         Response.Builder answer = replayResult(record.getValue(), request);
         if (answer != null && answer.hasTransaction()) {
-            long writeVersion = record.getVersion();
-            boolean hasOwnVersion = request.hasMutation()
-                    || record.getValue().parseMessage(StoredResult.parser()).getHasOwnVersion();
-            if (customer.readLatestRecord(restoresKey, record)) {
-                if (hasOwnVersion && UndoneWrites.isUndone(record.getValue(), writeVersion)) {
-                    return Failures.createUndone();
-                } else if (!hasOwnVersion && UndoneWrites.mayBeUndone(record.getValue(), writeVersion - 1)) {
-                    return Failures.createPossiblyUndone();
-                }
+            Response.Builder refusal = RestoredKeys.findRefusal(customer::readLatestRecord, request, record);
+            if (refusal != null) {
+                // The answer rests on the restores.
+                customer.readLatestRecord(restoresKey, record);
+                return refusal;
             }
             readKeyedResult(customer::readLatestRecord, idempotencyKey);
         }
@@ -281,7 +276,7 @@ final class Deduplicator {
         return false;
     }
 
-    private long computeKeyRetentionMillis() {
+    long computeKeyRetentionMillis() {
         long retentionMillis = Math.max(Limits.REQUEST_ID_RETENTION_MILLIS, settings.idempotencyRetentionMillis());
         // The watermark follows a monotonic clock, which may be up to 10% fast.
         return retentionMillis + retentionMillis / 10;

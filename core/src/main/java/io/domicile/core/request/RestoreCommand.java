@@ -4,8 +4,9 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_AMBIG
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID;
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
-import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
@@ -22,12 +23,16 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreHistory;
+import io.domicile.protocol.wire.RestoreHistory.Restore;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
 import io.domicile.storage.RecordStore;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +40,13 @@ import org.jspecify.annotations.Nullable;
  * So the quarantine ends only after all parts of one restore, and neither another restore nor a recovery lies between them.
  */
 final class RestoreCommand {
-    /** Bounds the time for which the first part holds the shard. */
-    private static final long MAX_SCANNED_RESULT_BYTES = 4L * Limits.MAX_TRANSACTION_BYTES;
-
     private final Counters counters;
     private final RecordStore store;
     private final PlacementCommands placements;
+    private final long keyRetentionMillis;
 
-    RestoreCommand(Counters counters, RecordStore store, PlacementCommands placements) {
+    RestoreCommand(Counters counters, RecordStore store, PlacementCommands placements, long keyRetentionMillis) {
+        this.keyRetentionMillis = keyRetentionMillis;
         this.counters = counters;
         this.store = store;
         this.placements = placements;
@@ -50,6 +54,9 @@ final class RestoreCommand {
 
     /** The caller discards {@code change} if the answer is a failure. */
     Response.Builder restorePart(OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
+        if (!hasValidKeys(part)) {
+            return Failures.createInvalid("field results or restore_history of the restore is malformed");
+        }
         Response.Builder refusal = part.getPreviousEpoch() != 0
                 ? checkPredecessor(customer, part)
                 : part.hasExpectedVersion() ? checkVersion(customer, part) : clearRecords(customer, part, change);
@@ -77,10 +84,7 @@ final class RestoreCommand {
                                 .setExpiresAtMillis(Deadlines.encodeDeadline(put.getDeadlineMillis()))
                                 .setVersion(version)
                                 .build()));
-        if (part.hasRestoredVersion() && part.getPreviousEpoch() == 0) {
-            change.addMutations(
-                    UndoneWrites.addRestore(findRestores(customer, change), part.getRestoredVersion(), version));
-        }
+        restoreKeys(customer, part, change);
         // The move may have copied the replaced records.
         Move undecided = Moves.findUndecided(customer.getPlacement());
         if (undecided != null) {
@@ -104,19 +108,19 @@ final class RestoreCommand {
             return refuseCondition("the customer cannot be restored, because it is "
                     + QuarantineCommands.describeReason(QUARANTINE_REASON_AMBIGUOUS_ERASURE));
         }
-        NewestResults results = new NewestResults(change.getHeader().getWatermarkMillis());
+        SalvagedResults results = new SalvagedResults(change.getHeader().getWatermarkMillis());
         boolean isReadable = store.salvageRecords(customer.getDigest(), SystemKeys.FIRST_RESULT, results::addRecord);
         if (!part.getAcceptsLostKeys() && (!isReadable || results.hasDroppedResults())) {
             String cause = isReadable
-                    ? "the results of the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes"
+                    ? "the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes"
                     : "the damaged data may hold idempotency keys of the customer";
             return Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                    cause + ", so a restore keeps only " + results.records.size()
+                    cause + ", so a restore keeps only " + results.listRecords().size()
                             + " stored results, and a retry of a write whose key is lost takes effect again");
         }
         change.setClear(true)
-                .addAllMutations(results.records)
+                .addAllMutations(results.listRecords())
                 .addMutations(
                         StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(part.getCustomerIdBytes()));
         return null;
@@ -146,13 +150,59 @@ final class RestoreCommand {
                         part.getExpectedVersion());
     }
 
-    private static @Nullable StoredRecord findRestores(OwnedCustomer customer, Change.Builder change) {
-        return change.getClear()
-                ? change.getMutationsList().stream()
-                        .filter(kept -> kept.getKey().equals(SystemKeys.RESTORES))
-                        .findFirst()
-                        .orElse(null)
-                : customer.getLatestRecord(SystemKeys.RESTORES);
+    /** Records which writes the restore undoes, and stores the results of those that it brings back. */
+    private void restoreKeys(OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
+        Map<ByteString, StoredRecord> keptRecords = new HashMap<>();
+        if (change.getClear()) {
+            change.getMutationsList().forEach(record -> keptRecords.put(record.getKey(), record));
+        }
+        Function<ByteString, @Nullable StoredRecord> reader =
+                change.getClear() ? keptRecords::get : customer::getLatestRecord;
+        long version = change.getHeader().getVersion();
+        StoredRecord history = reader.apply(SystemKeys.RESTORES);
+        if (part.hasRestoredVersion() ? part.getPreviousEpoch() == 0 : part.hasExportVersion() && !part.getHasMore()) {
+            Restore restore = Restore.newBuilder()
+                    .setVersion(version)
+                    .setRestoredVersion(part.hasRestoredVersion() ? part.getRestoredVersion() : part.getExportVersion())
+                    .setFromExport(!part.hasRestoredVersion())
+                    .build();
+            List<Restore> earlierRestores = Slice.copyOf(part.getRestoreHistory())
+                    .parseMessage(RestoreHistory.parser())
+                    .getRestoresList();
+            history = UndoneWrites.addRestore(history, earlierRestores, restore);
+            change.addMutations(history);
+        }
+        for (StoredRecord result : part.getResultsList()) {
+            StoredRecord present = reader.apply(result.getKey());
+            if (present == null
+                    || !present.getValue().equals(result.getValue())
+                    || (history != null
+                            && UndoneWrites.isUndone(Slice.copyOf(history.getValue()), present.getVersion()))) {
+                // The write takes effect with this restore, and is undone with it.
+                change.addMutations(StoredRecord.newBuilder()
+                        .setKey(result.getKey())
+                        .setValue(result.getValue())
+                        .setVersion(version)
+                        .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + keyRetentionMillis));
+            }
+        }
+    }
+
+    /** Later requests decode the stored results and the restores, and could not answer if one were malformed. */
+    private static boolean hasValidKeys(RestoreRecords part) {
+        try {
+            RestoreHistory.parseFrom(part.getRestoreHistory());
+            for (StoredRecord result : part.getResultsList()) {
+                Response.parseFrom(StoredResult.parseFrom(result.getValue()).getResponse());
+                if (!result.getKey().startsWith(SystemKeys.FIRST_RESULT)
+                        || result.getKey().size() > Limits.MAX_KEY_BYTES) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (InvalidProtocolBufferException _) {
+            return false;
+        }
     }
 
     private static Response.@Nullable Builder checkPredecessor(OwnedCustomer customer, RestoreRecords part) {
@@ -168,43 +218,5 @@ final class RestoreCommand {
 
     private static Response.Builder refuseCondition(String detail) {
         return Failures.create(FailureCode.FAILURE_CODE_CONDITION_FAILED, detail);
-    }
-
-    /** The unexpired results of the latest writes, as far as they fit into one change beside a part's records. */
-    private static final class NewestResults {
-        private final Queue<StoredRecord> records =
-                new PriorityQueue<>(Comparator.comparingLong(StoredRecord::getVersion));
-        private final long watermarkMillis;
-        private long keptBytes;
-        private long scannedBytes;
-        private boolean isFull;
-
-        NewestResults(long watermarkMillis) {
-            this.watermarkMillis = watermarkMillis;
-        }
-
-        /** Returns whether the scan may continue. */
-        boolean addRecord(StoredRecord record) {
-            if (ResultKeys.isMarker(Slice.copyOf(record.getKey()))
-                    && (keptBytes + record.getSerializedSize() > Limits.MAX_TRANSACTION_BYTES
-                            || scannedBytes + record.getSerializedSize() > MAX_SCANNED_RESULT_BYTES)) {
-                // Only markers follow, which must not displace results.
-                return false;
-            }
-            if (record.getExpiresAtMillis() > watermarkMillis || record.getKey().equals(SystemKeys.HOLDS)) {
-                records.add(record);
-                keptBytes += record.getSerializedSize();
-            }
-            while (keptBytes > Limits.MAX_TRANSACTION_BYTES) {
-                keptBytes -= records.remove().getSerializedSize();
-                isFull = true;
-            }
-            scannedBytes += record.getSerializedSize();
-            return scannedBytes <= MAX_SCANNED_RESULT_BYTES;
-        }
-
-        boolean hasDroppedResults() {
-            return isFull || scannedBytes > MAX_SCANNED_RESULT_BYTES;
-        }
     }
 }

@@ -99,7 +99,7 @@ final class WriteExecutor {
         this.deduplicator = deduplicator;
         this.placements = placements;
         this.responses = responses;
-        restores = new RestoreCommand(counters, store, placements);
+        restores = new RestoreCommand(counters, store, placements, deduplicator.computeKeyRetentionMillis());
     }
 
     /** Returns false if the request must run again, after a lock or because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */

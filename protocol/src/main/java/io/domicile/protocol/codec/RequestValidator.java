@@ -150,13 +150,15 @@ public final class RequestValidator {
     }
 
     private static @Nullable Failure validateRestore(RestoreRecords restore) {
-        if (restore.getOperationsCount() > Limits.MAX_RESTORED_RECORDS) {
+        int recordCount = restore.getOperationsCount() + restore.getResultsCount();
+        if (recordCount > Limits.MAX_RESTORED_RECORDS) {
             return createFailure(
                     FailureCode.FAILURE_CODE_TOO_LARGE,
-                    "the restore has " + restore.getOperationsCount() + " records; the limit is "
-                            + Limits.MAX_RESTORED_RECORDS);
+                    "the restore has " + recordCount + " records; the limit is " + Limits.MAX_RESTORED_RECORDS);
         }
-        long byteCount = 0;
+        long byteCount = restore.getResultsList().stream()
+                .mapToLong(result -> result.getKey().size() + result.getValue().size())
+                .sum();
         for (Operation put : restore.getOperationsList()) {
             boolean isDelete = put.getType() == OperationType.OPERATION_TYPE_DELETE
                     && put.getValue().isEmpty()

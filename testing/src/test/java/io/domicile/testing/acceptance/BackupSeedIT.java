@@ -1,6 +1,7 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.console.CommandFiles;
@@ -64,6 +65,7 @@ class BackupSeedIT {
         europe.moveCustomer("eu:departed", "us-1");
         america.moveCustomer("us:arrived", "eu-2");
         CLUSTER.runForJson("customer", "erase", "eu:erased", "--wait");
+        sendLaterPayment();
         String laterTime = createRestorePoint();
 
         REGIONS.forEach(region -> CLUSTER.runLocal("kill", region));
@@ -93,6 +95,27 @@ class BackupSeedIT {
         assertThat(CLUSTER.findMarkers("eu")).contains(ERASED_AFTERWARDS).doesNotContain(DEPARTED, ERASED);
         requireRecordsInEveryRegion(earlierPaymentCount);
         requireErasureAndBackup(recovery, europe);
+        requireKeyOfRestoredPayment(europe, laterTime);
+    }
+
+    /** The seed lacks the later payment and its key. A restore brings back both, and the next one undoes both. */
+    private static void requireKeyOfRestoredPayment(Curl europe, String laterTime) throws IOException {
+        String timeWithoutPayment = createRestorePoint();
+        for (int count = 0; count < 2; count++) {
+            CLUSTER.runForJson("backup", "restore", "eu:kept", "--at", laterTime, "--yes");
+            sendLaterPayment();
+            assertThat(europe.getRecord("eu:kept", "paid")).isEqualTo("12");
+
+            CLUSTER.runForJson("backup", "restore", "eu:kept", "--at", timeWithoutPayment, "--yes");
+            assertThatThrownBy(BackupSeedIT::sendLaterPayment).hasMessageStartingWith("write_undone");
+        }
+    }
+
+    private static void sendLaterPayment() {
+        try (DomicileClient client = CLUSTER.openClient("eu-1")) {
+            client.asBlocking()
+                    .transact("eu:kept", List.of(Operation.add("paid", 7)), RequestOptions.withIdempotencyKey("later"));
+        }
     }
 
     private static void createCustomers(BlockingClient client, Curl europe, Curl america) {

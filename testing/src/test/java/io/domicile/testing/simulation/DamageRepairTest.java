@@ -23,7 +23,9 @@ import io.domicile.storage.disk.SimulatedDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -244,7 +246,7 @@ class DamageRepairTest {
     }
 
     @Test
-    void restoreKeepsNewestKeysWhoseResultsFit() {
+    void restoreKeepsKeysWhoseResultsDoNotFit() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             script.write(EU, "read", "x".repeat(3 << 20));
             List<Request> writes = Stream.of("b", "c", "a")
@@ -265,17 +267,46 @@ class DamageRepairTest {
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             Request.Builder restore = createRestore(script);
 
-            assertThat(script.await(script.startUnrecordedCall(restore.build()))
-                            .getFailure()
-                            .getDetail())
-                    .contains("exceed 8388608 bytes");
-            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
             assertThat(script.await(script.startUnrecordedCall(restore.build())))
                     .matches(Response::hasPlacement);
 
-            assertThat(sendWrite.applyAsLong(writes.get(2))).isEqualTo(versions[2]);
-            assertThat(sendWrite.applyAsLong(writes.get(1))).isEqualTo(versions[1]);
-            assertThat(sendWrite.applyAsLong(writes.get(0))).isGreaterThan(versions[2]);
+            List<Response> repeats = writes.stream()
+                    .map(write -> script.await(script.startUnrecordedCall(write)))
+                    .toList();
+            assertThat(repeats)
+                    .filteredOn(Response::hasFailure)
+                    .map(repeat -> repeat.getFailure().getCode())
+                    .containsExactly(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertThat(IntStream.range(0, 3))
+                    .filteredOn(index -> repeats.get(index).getTransaction().getVersion() == versions[index])
+                    .hasSize(2);
+        });
+    }
+
+    /** The export has only "large", and may or may not include the write of a record that it lacks. */
+    @Test
+    void restoreRefusesKeysOfWritesAfterItsExport() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            Function<String, Response> sendWrite = key -> script.await(script.startUnrecordedCall(
+                    script.createPut(key.equals("unknown") ? "other" : "large", "value").toBuilder()
+                            .setIdempotencyKey(ByteString.copyFromUtf8(key))
+                            .build()));
+            long exportVersion = sendWrite.apply("kept").getTransaction().getVersion();
+            sendWrite.apply("undone");
+            sendWrite.apply("unknown");
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            Request.Builder restore = createRestore(script);
+            restore.getRestoreRecordsBuilder().setExportVersion(exportVersion);
+
+            assertThat(script.await(script.startUnrecordedCall(restore.build())))
+                    .matches(Response::hasPlacement);
+
+            assertThat(sendWrite.apply("kept").getTransaction().getVersion()).isEqualTo(exportVersion);
+            assertThat(sendWrite.apply("undone").getFailure().getWriteUndone()).isTrue();
+            assertThat(sendWrite.apply("unknown").getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
     }
 

@@ -1,0 +1,55 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The results of the idempotency keys in one state of a backup. */
+final class BackupResults {
+    private final MutationSorter results;
+    private @Nullable StoredRecord restores;
+
+    /** Reads all {@code records}, because the restores follow the results. {@code buffer} must be empty. */
+    BackupResults(Iterator<StoredRecord> records, MutationSorter buffer) throws IOException {
+        results = buffer;
+        while (records.hasNext()) {
+            StoredRecord record = records.next();
+            if (record.getKey().equals(SystemKeys.RESTORES)) {
+                restores = record;
+            } else if (ResultKeys.isResultKey(Slice.copyOf(record.getKey()))) {
+                results.addMutation(record);
+            }
+        }
+    }
+
+    /** Returns the record of the restores that precede that state, or null. */
+    @Nullable
+    StoredRecord getRestores() {
+        return restores;
+    }
+
+    /** Omits undone writes, and re-homes and moves, which a restore does not repeat. */
+    void visitResults(Consumer<StoredRecord> visitor) throws IOException {
+        results.visitRecords(record -> {
+            Response response = StoredResults.decodeResponse(record);
+            boolean isRestored = response.hasTransaction()
+                    ? restores == null || !UndoneWrites.isUndone(Slice.copyOf(restores.getValue()), record.getVersion())
+                    : response.hasFailure() || ResultKeys.isMarker(Slice.copyOf(record.getKey()));
+            if (isRestored) {
+                visitor.accept(
+                        record.getValue().size() > Limits.MAX_VALUE_BYTES
+                                ? StoredResults.dropLargeResponse(record)
+                                : record);
+            }
+        });
+    }
+}

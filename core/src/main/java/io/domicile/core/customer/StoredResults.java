@@ -1,0 +1,34 @@
+package io.domicile.core.customer;
+
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
+
+/** Reads and edits the records that have a {@link StoredResult}. */
+public final class StoredResults {
+    private StoredResults() {}
+
+    public static Response decodeResponse(StoredRecord record) {
+        return Slice.copyOf(decodeResult(record).getResponse()).parseMessage(Response.parser());
+    }
+
+    /** Returns a record that still prevents a second execution, and answers it with {@code outcome_unknown}. */
+    public static StoredRecord replaceResponse(StoredRecord record, String detail) {
+        Response unknown = Response.newBuilder()
+                .setFailure(Requests.createFailure(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, detail))
+                .build();
+        StoredResult.Builder result = decodeResult(record).toBuilder().setResponse(unknown.toByteString());
+        return record.toBuilder().setValue(result.build().toByteString()).build();
+    }
+
+    public static StoredRecord dropLargeResponse(StoredRecord record) {
+        return replaceResponse(record, "an earlier attempt has run, and a restore has dropped its large result");
+    }
+
+    private static StoredResult decodeResult(StoredRecord record) {
+        return Slice.copyOf(record.getValue()).parseMessage(StoredResult.parser());
+    }
+}
