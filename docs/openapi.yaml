@@ -1006,7 +1006,7 @@ components:
       properties:
         parts:
           type: array
-          description: One per part, or only the first if the result is replayed.
+          description: One per part. A replay has only the first, or none if its customer has left the others.
           items: {$ref: "#/components/schemas/TransactionResult"}
         replayed: {type: boolean, description: An earlier request with this Idempotency-Key has applied the transaction.}
     Batch:

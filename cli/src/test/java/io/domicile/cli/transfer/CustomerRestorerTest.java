@@ -60,6 +60,23 @@ class CustomerRestorerTest {
     }
 
     @Test
+    void sendsHighestVersionOnlyIfEveryRecordHasOne() throws IOException {
+        String export = """
+                {"customer": "eu:ada"}
+                {"customer": "eu:ada", "key": "a", "value": "1", "version": 9}
+                {"customer": "eu:ada", "key": "b", "value": "1", "version": 7}
+                {"customer": "eu:bob", "key": "a", "value": "1", "version": 20}
+                """;
+
+        restoreFile(export, this::acceptPart);
+        restoreFile(export.replace(", \"version\": 7", ""), this::acceptPart);
+
+        assertThat(sentOptions)
+                .map(options -> options.exportVersion().orElseThrow())
+                .containsExactly(9L, 0L);
+    }
+
+    @Test
     void startsNewPartAtByteLimit() throws IOException {
         String export = IntStream.range(0, 3)
                 .mapToObj(index -> "{\"customer\": \"eu:ada\", \"key\": \"%d\", \"value\": \"%s\"}\n"

@@ -238,10 +238,13 @@ final class CoordinatedTransaction<T> {
 
     /** An earlier call with this key may have committed, and be the cause of {@code failure}. */
     private void consultKey(Failure failure) {
-        sendPart(
-                0,
-                TransactionPart.newBuilder().setFailure(failure),
-                reply -> listener.accept(new Outcome<>(List.of(reply.result()), reply.failure())));
+        sendPart(0, TransactionPart.newBuilder().setFailure(failure), reply -> {
+            if (reply.failure() == null) {
+                listener.accept(new Outcome<>(List.of(reply.result()), null));
+            } else {
+                reportFailure(reply, reply.failure());
+            }
+        });
     }
 
     private void retryAfterConflict(int index, Reply<T> reply, Failure failure) {
@@ -270,7 +273,62 @@ final class CoordinatedTransaction<T> {
     }
 
     private void reportFailure(Reply<T> reply, Failure failure) {
-        listener.accept(new Outcome<>(List.of(reply.result()), failure));
+        if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
+            checkHint(reply, failure, 0);
+        } else {
+            listener.accept(new Outcome<>(List.of(reply.result()), failure));
+        }
+    }
+
+    /** A caller who follows the hint of {@code failure} sends all parts abroad. So no customer from {@code index} on may reside here. */
+    private void checkHint(Reply<T> reply, Failure failure, int index) {
+        if (index > deciderIndex) {
+            listener.accept(new Outcome<>(List.of(reply.result()), failure));
+            return;
+        } else if (index == failure.getPartIndex()) {
+            checkHint(reply, failure, index + 1);
+            return;
+        }
+        Part part = transaction.parts.get(index);
+        coordinator.dispatcher.accept(new ResidenceCheck(part.digest(), part.issuer(), startNanos, (call, response) -> {
+            Reply<T> residence = decodeReply(index, call, response);
+            if (residence.failure() == null) {
+                reportSeparation(reply, failure, index);
+            } else if (isTransient(residence.failure())) {
+                reportFailure(residence, residence.failure());
+            } else {
+                checkHint(reply, failure, index + 1);
+            }
+        }));
+    }
+
+    /** If the idempotency key has left with the first customer, the resident's marker says whether an earlier call has committed. */
+    private void reportSeparation(Reply<T> reply, Failure absence, int residentIndex) {
+        int absentIndex = absence.getPartIndex();
+        Failure separation = TransactionParts.addPartIndex(
+                Requests.createFailure(
+                        FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
+                        "the customer does not reside in the jurisdiction of part " + residentIndex
+                                + ", so no jurisdiction can run the transaction"),
+                absentIndex);
+        if (absentIndex != 0 || !hasKey()) {
+            listener.accept(new Outcome<>(List.of(reply.result()), separation));
+            return;
+        }
+        sendPart(residentIndex, TransactionPart.newBuilder().setFailure(separation), answer -> {
+            Failure failure = answer.failure();
+            if (failure == null) {
+                listener.accept(new Outcome<>(List.of(), null));
+            } else if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                    && failure.getPartIndex() == residentIndex) {
+                // That customer has left since its residence was confirmed.
+                checkHint(reply, absence, residentIndex + 1);
+            } else {
+                // A node of release 0.4.0 refuses the step as invalid.
+                boolean isRefused = failure.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT;
+                listener.accept(new Outcome<>(List.of(answer.result()), isRefused ? separation : failure));
+            }
+        });
     }
 
     private void sendPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {

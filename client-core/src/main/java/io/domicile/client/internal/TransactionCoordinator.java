@@ -31,7 +31,7 @@ public final class TransactionCoordinator<T> {
     /**
      * The end of a transaction.
      *
-     * @param results one per part; only the first part's after a replay, and at most the failed step's after a failure
+     * @param results one per part; at most the first part's after a replay, and at most the failed step's after a failure
      * @param failure null after a commit or its replay
      */
     public record Outcome<T>(List<T> results, @Nullable Failure failure) {}

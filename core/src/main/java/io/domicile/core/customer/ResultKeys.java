@@ -17,7 +17,7 @@ public final class ResultKeys {
     private static final ByteString MARKER_PREFIX = SystemKeys.FIRST_RESULT.concat(ByteString.copyFrom(new byte[4]));
 
     private final byte[] bytes =
-            new byte[PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(Limits.MAX_IDEMPOTENCY_KEY_BYTES)];
+            new byte[PREFIX_BYTES + 1 + IdempotencyKeys.computeMaxSpellingBytes(Limits.MAX_IDEMPOTENCY_KEY_BYTES)];
     private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
     private final Slice key = new Slice();
     private int usedBytes;
@@ -53,28 +53,32 @@ public final class ResultKeys {
         return finishKey(id.getSlot() != 0 ? 's' : 'r', buffer.position());
     }
 
-    public Slice encodeIdempotencyKey(Slice idempotencyKey) {
-        idempotencyKey.copyTo(bytes, PREFIX_BYTES);
-        return finishKey('i', PREFIX_BYTES + idempotencyKey.getLength());
+    /** The keys of commands that role {@code operator} may send have a namespace of their own, because that role sees no contents. */
+    public Slice encodeIdempotencyKey(Slice idempotencyKey, boolean isForOperators) {
+        int offset = beginIdempotencyKey(isForOperators);
+        idempotencyKey.copyTo(bytes, offset);
+        return finishKey('i', offset + idempotencyKey.getLength());
     }
 
     /** Returns null if {@code idempotencyKey} has only one spelling. */
-    public @Nullable Slice encodeOtherSpelling(Slice idempotencyKey) {
-        usedBytes =
-                Math.max(usedBytes, PREFIX_BYTES + IdempotencyKeys.computeMaxSpellingBytes(idempotencyKey.getLength()));
+    public @Nullable Slice encodeOtherSpelling(Slice idempotencyKey, boolean isForOperators) {
+        int offset = beginIdempotencyKey(isForOperators);
+        usedBytes = Math.max(usedBytes, offset + IdempotencyKeys.computeMaxSpellingBytes(idempotencyKey.getLength()));
         int spellingBytes = IdempotencyKeys.writeOtherSpelling(
-                idempotencyKey.getArray(),
-                idempotencyKey.getOffset(),
-                idempotencyKey.getEndOffset(),
-                bytes,
-                PREFIX_BYTES);
-        return spellingBytes < 0 ? null : finishKey('i', PREFIX_BYTES + spellingBytes);
+                idempotencyKey.getArray(), idempotencyKey.getOffset(), idempotencyKey.getEndOffset(), bytes, offset);
+        return spellingBytes < 0 ? null : finishKey('i', offset + spellingBytes);
     }
 
     /** Zeroes the buffer. */
     public void clear() {
         Arrays.fill(bytes, 0, usedBytes, (byte) 0);
         usedBytes = 0;
+    }
+
+    /** Returns the offset of the key. No UTF-8 key starts with the byte of the operators' namespace. */
+    private int beginIdempotencyKey(boolean isForOperators) {
+        bytes[PREFIX_BYTES] = SystemKeys.PREFIX;
+        return PREFIX_BYTES + (isForOperators ? 1 : 0);
     }
 
     private Slice finishKey(char kind, int keyBytes) {

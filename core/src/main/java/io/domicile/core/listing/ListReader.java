@@ -5,14 +5,18 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.transaction.TransactionKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerList;
 import io.domicile.protocol.wire.CustomerListEntry;
 import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.Work;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -99,6 +103,7 @@ final class ListReader {
         for (Digest digest : batch) {
             if (readSelectedHeader(digest, request) && !customers.isDamaged(digest)) {
                 store.getRecord(digest, SystemKeys.CUSTOMER_ID);
+                readVersion(digest);
             }
         }
     }
@@ -117,6 +122,7 @@ final class ListReader {
         if (!readSelectedHeader(digest, request)) {
             return true;
         }
+        long version = readVersion(digest);
         ByteString customerId = readCustomerId(digest);
         Set<QuarantineReason> reasons = Quarantine.getReasons(header.getPlacement());
         Damage damage = customers.findDamage(digest);
@@ -129,10 +135,28 @@ final class ListReader {
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setCustomerId(customerId)
-                .setVersion(header.getVersion())
+                .setVersion(version)
                 .setHome(header.getPlacement().getHome())
                 .addAllQuarantineReasons(reasons));
         return true;
+    }
+
+    /**
+     * A transaction across customers is acknowledged before its intents are resolved. An intent that writes raises the version of
+     * {@link #header} whether it commits or aborts, so no other write gets that version.
+     */
+    private long readVersion(Digest digest) {
+        Work work = header.getWork();
+        try {
+            StoredRecord intent =
+                    work != null && work.hasIntent() ? store.getRecord(digest, TransactionKeys.INTENT) : null;
+            boolean isWrite = intent != null
+                    && Slice.copyOf(intent.getValue()).parseMessage(Change.parser()).getMutationsList().stream()
+                            .anyMatch(mutation -> !SystemKeys.isSystemKey(mutation.getKey()));
+            return header.getVersion() + (isWrite ? 1 : 0);
+        } catch (DamagedCustomerException _) {
+            return header.getVersion();
+        }
     }
 
     /** Returns the empty string if the id is lost or unreadable. */

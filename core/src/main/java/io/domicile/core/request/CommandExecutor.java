@@ -77,7 +77,7 @@ public final class CommandExecutor {
         this.store = store;
         this.locator = locator;
         this.exports = exports;
-        deduplicator = new Deduplicator(settings, clock, counters, steadyClock);
+        deduplicator = new Deduplicator(localShard, settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         reads = new ReadExecutor(

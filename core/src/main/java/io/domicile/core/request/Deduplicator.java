@@ -9,10 +9,13 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoReader;
@@ -52,6 +55,7 @@ final class Deduplicator {
     private static final int SHA256_BYTES = 32;
     private static final int COUNTER_TAG = (StoredResult.COUNTER_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
+    private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
@@ -66,7 +70,13 @@ final class Deduplicator {
 
     private long readByteCount;
 
-    Deduplicator(ShardSettings settings, LocalClock clock, Counters counters, SteadyClock steadyClock) {
+    Deduplicator(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            SteadyClock steadyClock) {
+        this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
         this.counters = counters;
@@ -100,10 +110,20 @@ final class Deduplicator {
             }
         }
         Slice idempotencyKey = request.getIdempotencyKey();
-        if (!usesKey(request) || !readKeyedResult(customer::readLatestRecord, idempotencyKey)) {
+        if (!usesKey(request)) {
+            return null;
+        } else if (isOperatorCommand(request) && readKeyedResult(customer::readLatestRecord, idempotencyKey, true)) {
+            return replayResult(record.getValue(), request);
+        } else if (!readKeyedResult(customer::readLatestRecord, idempotencyKey, false)) {
             return null;
         }
         Response.Builder answer = replayResult(record.getValue(), request);
+        if (answer != null
+                && answer.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH
+                && usesOperatorNamespace(request)) {
+            // Only this command's own result from below level 2 may be revealed.
+            return null;
+        }
         if (answer != null && answer.hasTransaction()) {
             Response.Builder refusal = RestoredKeys.findRefusal(customer::readLatestRecord, request, record);
             if (refusal != null) {
@@ -111,7 +131,7 @@ final class Deduplicator {
                 customer.readLatestRecord(restoresKey, record);
                 return refusal;
             }
-            readKeyedResult(customer::readLatestRecord, idempotencyKey);
+            readKeyedResult(customer::readLatestRecord, idempotencyKey, false);
         }
         return answer;
     }
@@ -131,7 +151,10 @@ final class Deduplicator {
                     && request.getRequestId().getCreatedAtMillis() <= header.getLatestRequestMillis()) {
                 reader.readRecord(keys.encodeRequestId(request.getRequestId()), record);
             }
-            if (usesKey(request) && readKeyedResult(reader, request.getIdempotencyKey())) {
+            if (usesKey(request) && isOperatorCommand(request)) {
+                readKeyedResult(reader, request.getIdempotencyKey(), true);
+            }
+            if (usesKey(request) && readKeyedResult(reader, request.getIdempotencyKey(), false)) {
                 reader.readRecord(restoresKey, record);
             }
             if (request.hasPart()) {
@@ -219,7 +242,8 @@ final class Deduplicator {
                         StoredResult.HOME_JURISDICTION_FIELD_NUMBER,
                         request.toMessage().getHomeJurisdictionBytes());
             }
-            record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
+            record.getKey()
+                    .wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey(), usesOperatorNamespace(request)));
         } else {
             RequestIdView id = request.getRequestId();
             header.setRequestOffsetMillis(computeRequestOffset(header, id.getCreatedAtMillis()));
@@ -249,17 +273,20 @@ final class Deduplicator {
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
         resultWriter.writeBool(StoredResult.HAS_OWN_VERSION_FIELD_NUMBER, raisesVersion && !request.hasMutation());
-        record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey()));
+        record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey(), false));
         record.getValue().wrap(resultWriter.getSlice());
         record.setMetadata(0, false, computeKeyRetentionMillis());
         record.writeTo(intent, Change.MUTATIONS_FIELD_NUMBER);
         clear();
     }
 
-    /** Adds the marker of a part that is not prepared to the {@code change} with {@code header}. */
-    void addMarker(TransactionPart part, HeaderView header, ProtoWriter change) {
+    /** Adds the marker of a part that is not prepared to the {@code change} with {@code header}, whose version it has raised if it {@code isWrite}. */
+    void addMarker(TransactionPart part, boolean isWrite, HeaderView header, ProtoWriter change) {
         KeyMarkers.writeMarker(
-                part, header.getVersion() + 1, header.getWatermarkMillis() + computeKeyRetentionMillis(), change);
+                part,
+                header.getVersion() + (isWrite ? 0 : 1),
+                header.getWatermarkMillis() + computeKeyRetentionMillis(),
+                change);
     }
 
     /** Adds the marker of a prepared part to its {@code intent}, with a relative expiry time. */
@@ -317,11 +344,20 @@ final class Deduplicator {
         return Math.max(newIdOffsetMillis, Math.min(header.getRequestOffsetMillis(), allExpiredOffsetMillis));
     }
 
-    private boolean readKeyedResult(RecordReader reader, Slice idempotencyKey) {
-        if (reader.readRecord(keys.encodeIdempotencyKey(idempotencyKey), record)) {
+    private static boolean isOperatorCommand(RequestView request) {
+        return Role.OPERATOR.hasPermission(Requests.getRequiredPermission(
+                request.getCommandCase(), /* isForCatalog= */ false, /* isWrite= */ true));
+    }
+
+    private boolean usesOperatorNamespace(RequestView request) {
+        return isOperatorCommand(request) && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
+    }
+
+    private boolean readKeyedResult(RecordReader reader, Slice idempotencyKey, boolean isForOperators) {
+        if (reader.readRecord(keys.encodeIdempotencyKey(idempotencyKey, isForOperators), record)) {
             return true;
         }
-        Slice otherKey = keys.encodeOtherSpelling(idempotencyKey);
+        Slice otherKey = keys.encodeOtherSpelling(idempotencyKey, isForOperators);
         return otherKey != null && reader.readRecord(otherKey, record);
     }
 

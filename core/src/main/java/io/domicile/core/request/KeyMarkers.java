@@ -4,12 +4,15 @@ import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
 import io.domicile.protocol.wire.TransactionPart;
+import io.domicile.protocol.wire.TransactionResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,19 @@ final class KeyMarkers {
                         && !marker.getValue().hasSameBytes(encodeValue(part))
                 ? REORDERED
                 : null;
+    }
+
+    /** Answers a part without the idempotency key that asks for the outcome of an earlier call. Returns null if none has committed. */
+    static Response.@Nullable Builder findReplay(RecordReader reader, RequestView request) {
+        TransactionPart part = request.getPart();
+        RecordView marker = new RecordView();
+        if (!part.hasFailure()
+                || !part.getFingerprint().isEmpty()
+                || !reader.readRecord(ResultKeys.encodeMarker(part.getMarker()), marker)) {
+            return null;
+        }
+        Response.Builder refusal = RestoredKeys.findRefusal(reader, request, marker);
+        return refusal != null ? refusal : Response.newBuilder().setTransaction(TransactionResult.getDefaultInstance());
     }
 
     /** Adds the marker of {@code part}, if it has one, to {@code mutations}. */

@@ -275,6 +275,12 @@ final class WriteExecutor {
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
         Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, part);
+        Response.Builder replay = failure == null ? KeyMarkers.findReplay(customer::readLatestRecord, request) : null;
+        if (replay != null) {
+            response.writeFields(replay.build());
+            answerAfterPending(customer, request, response, responder);
+            return;
+        }
         failure = failure != null ? failure : parts.findFailure(customer, part);
         failure = failure != null
                 ? failure
@@ -301,7 +307,7 @@ final class WriteExecutor {
         if (part.hasPrepare()) {
             deduplicator.addPreparedMarker(part, mutations);
         } else {
-            deduplicator.addMarker(part, header, mutations);
+            deduplicator.addMarker(part, request.hasMutation(), header, mutations);
         }
         response.writeFixed64(Response.PART_TIME_FIELD_NUMBER, header.getCommitTime());
         encodeHeaderAndResult(customer, request, null, response);
@@ -393,7 +399,7 @@ final class WriteExecutor {
         header.copyFrom(customer.getNextHeader());
         encodeHeaderAndResult(customer, request, failure, response);
         if (request.hasPart() && Deduplicator.isStoredUnderKey(request, failure)) {
-            deduplicator.addMarker(request.getPart(), header, changeWriter);
+            deduplicator.addMarker(request.getPart(), /* isWrite= */ false, header, changeWriter);
         }
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }

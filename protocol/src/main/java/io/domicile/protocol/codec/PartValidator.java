@@ -34,7 +34,9 @@ final class PartValidator {
                 && switch (part.getStepCase()) {
                     case PREPARE -> isValid(part.getPrepare());
                     case DECIDE -> fingerprintBytes == 0 && isValid(part.getDecide());
-                    case FAILURE -> fingerprintBytes != 0 && part.getFailure().getSerializedSize() <= MAX_FAILURE_BYTES;
+                    case FAILURE ->
+                        (fingerprintBytes != 0 || !part.getMarker().isEmpty())
+                                && part.getFailure().getSerializedSize() <= MAX_FAILURE_BYTES;
                     case STEP_NOT_SET -> false;
                 };
         return isValid

@@ -42,6 +42,23 @@ class ListingTest {
     }
 
     @Test
+    void listsVersionOfAcknowledgedPartThatIsNotResolved() {
+        TransferScript.run(transfers -> {
+            transfers.setAgentsPaused(true);
+            long version = transfers
+                    .await(transfers.payUntil(TransferScript.RESOLVE, ""))
+                    .results()
+                    .getFirst()
+                    .getVersion();
+
+            assertThat(listCustomers(transfers.script, false))
+                    .filteredOn(entry -> entry.getCustomerId().toStringUtf8().equals(transfers.payer.id()))
+                    .map(entry -> entry.getVersion())
+                    .containsExactly(version);
+        });
+    }
+
+    @Test
     void isolatedReplicaListsNothing() {
         FaultScript.run(script -> {
             int region = script.cluster.listClients(EU).getFirst().machine.region;

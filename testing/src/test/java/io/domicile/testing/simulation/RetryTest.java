@@ -16,6 +16,7 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,29 @@ class RetryTest {
 
             assertThat(script.call(EU, move).getMove()).isEqualTo(first);
             assertThat(getPlacement(script).getAttempt()).isEqualTo(1);
+        });
+    }
+
+    /** Role {@code operator} may re-home a customer, and must neither confirm nor use up the keys of its writes. */
+    @Test
+    void keysOfRehomesAreSeparateFromKeysOfWrites() {
+        FaultScript.run(script -> {
+            Request write = keys.addKey(script.createPut("key", "new"));
+            Request rehome = keys.addKey(script.createRehome(1));
+            Request rehomeWithUsedKey = rehome.toBuilder()
+                    .setIdempotencyKey(write.getIdempotencyKey())
+                    .clearIdempotencyKeyDigest()
+                    .build();
+            Request writeWithUsedKey = write.toBuilder()
+                    .setIdempotencyKey(rehome.getIdempotencyKey())
+                    .build();
+            Response first = script.call(EU, write);
+
+            assertThat(List.of(rehomeWithUsedKey, rehome))
+                    .allMatch(request ->
+                            script.await(script.startUnrecordedCall(request)).hasPlacement());
+            assertThat(script.call(EU, writeWithUsedKey)).matches(Response::hasTransaction);
+            assertThat(script.call(EU, write).getTransaction()).isEqualTo(first.getTransaction());
         });
     }
 

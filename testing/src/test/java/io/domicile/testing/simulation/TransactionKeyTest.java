@@ -100,6 +100,32 @@ class TransactionKeyTest {
         });
     }
 
+    @Test
+    void givesHintOnlyIfNoCustomerResidesHere() {
+        TransferScript.run(transfers -> {
+            transfers.pay(10, "pay-1");
+            moveAbroad(transfers, transfers.payer);
+
+            assertThat(transfers.pay(10, "pay-1")).isEqualTo(new Outcome<TransactionResult>(List.of(), null));
+            List<Request.Builder> refund = List.of(createAdd(transfers.payee, -1), createAdd(transfers.payer, 1));
+            assertThat(List.of(transfers.pay(10, "pay-2"), transfers.pay(10, ""), transfers.transact("refund", refund)))
+                    .map(Outcome::failure)
+                    .allMatch(failure -> failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                            && failure.getHintJurisdiction().isEmpty());
+
+            moveAbroad(transfers, transfers.payee);
+            assertThat(transfers.pay(10, "pay-1").failure().getHintJurisdiction())
+                    .isEqualTo("us");
+            transfers.assertPaid(10);
+        });
+    }
+
+    private static void moveAbroad(TransferScript transfers, Customer customer) {
+        transfers.call(EU, customer, TransferScript.createMove(customer, "us"));
+        transfers.script.waitUntil(
+                () -> transfers.script.cluster.monitor.getTracker(customer).getOwner() == FaultScript.US);
+    }
+
     private static void assertMismatch(Outcome<TransactionResult> outcome) {
         assertThat(outcome.failure())
                 .isNotNull()
