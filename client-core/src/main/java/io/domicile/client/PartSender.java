@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.Failure;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Connects the API's types to a {@link TransactionCoordinator}. Thread-safe. */
 final class PartSender {
@@ -32,6 +33,8 @@ final class PartSender {
                         ClientSettings.DEFAULT.maxOutstandingBytes(),
                         ClientSettings.DEFAULT.maxCachedCustomers()),
                 Clock.SYSTEM,
+                (delayNanos, task) -> CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                        .execute(task),
                 new SecureRandom().nextLong(),
                 digest -> topology.getPartition(digest.high(), digest.low()),
                 call -> dispatcher.dispatchCall(call.getPartition(topology), call),

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It aborts only before step 3, or after a definite failure of that. The steps run one after another, on any thread.
  */
 final class CoordinatedTransaction<T> {
+    private static final int BACKOFF_FACTOR = 8;
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     /** {@code partTime} is 0 after a failure, and after the replay of an idempotency key. */
     private record Reply<T>(
             T result, long partTime, @Nullable Failure failure) {}
@@ -52,6 +56,8 @@ final class CoordinatedTransaction<T> {
     private final long startNanos;
     private final long startTime;
     private TransactionId id = TransactionId.getDefaultInstance();
+    private long attemptStartNanos;
+    private long maxBackoffNanos;
     private long minPrepareTime;
     private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
 
@@ -71,6 +77,7 @@ final class CoordinatedTransaction<T> {
     }
 
     void startAttempt() {
+        attemptStartNanos = coordinator.clock.getMonotonicNanos();
         Part decider = transaction.parts.get(deciderIndex);
         coordinator.dispatcher.accept(new ResidenceCheck(
                 decider.digest(), decider.issuer(), startNanos, (call, response) -> {
@@ -262,7 +269,7 @@ final class CoordinatedTransaction<T> {
                     transaction.parts.get(index).digest(),
                     TransactionControl.newBuilder().setAwaitRelease(conflict.getHolder()),
                     startNanos,
-                    hasSucceeded -> retry.run());
+                    hasSucceeded -> retryAfterBackoff(retry, () -> reportFailure(reply, failure)));
             return;
         }
         if (conflict.getMinPrepareTime() != 0) {
@@ -270,6 +277,25 @@ final class CoordinatedTransaction<T> {
             intentTimeoutMillis = Math.min(2 * intentTimeoutMillis, Limits.MAX_INTENT_TIMEOUT_MILLIS);
         }
         retry.run();
+    }
+
+    /**
+     * A transaction with several locks takes them in parallel, so an attempt that loses one conflict still blocks others. Without a
+     * backoff, the losers of all clients restart together, and keep the throughput below any backlog's rate of arrival.
+     */
+    private void retryAfterBackoff(Runnable retry, Runnable giveUp) {
+        long nowNanos = coordinator.clock.getMonotonicNanos();
+        long remainingNanos = startNanos + coordinator.timeoutNanos * 8 / 10 - nowNanos;
+        if (deciderIndex == 1) {
+            retry.run();
+        } else if (remainingNanos <= 0) {
+            giveUp.run();
+        } else {
+            maxBackoffNanos = Math.min(
+                    MAX_BACKOFF_NANOS, Math.max(nowNanos - attemptStartNanos, BACKOFF_FACTOR * maxBackoffNanos));
+            long backoffNanos = new SplittableRandom(id.getNonce()).nextLong(maxBackoffNanos + 1);
+            coordinator.scheduler.scheduleTask(Math.min(backoffNanos, remainingNanos), retry);
+        }
     }
 
     private void reportFailure(Reply<T> reply, Failure failure) {

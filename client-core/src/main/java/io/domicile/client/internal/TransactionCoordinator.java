@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs transactions across customers by two-phase commit. Its steps are ordinary calls, so each part goes only to its own
- * customer, under the usual residence check. It has no timer or thread, and no state that the nodes need. Thread-safe.
+ * customer, under the usual residence check. It has no thread, and no state that the nodes need. Thread-safe.
  *
  * @param <T> a decoded response
  */
@@ -36,7 +36,13 @@ public final class TransactionCoordinator<T> {
      */
     public record Outcome<T>(List<T> results, @Nullable Failure failure) {}
 
+    /** Runs a task on any thread after a delay. */
+    public interface Scheduler {
+        void scheduleTask(long delayNanos, Runnable task);
+    }
+
     final Clock clock;
+    final Scheduler scheduler;
     final long timeoutNanos;
     final Consumer<Call> dispatcher;
     final BiFunction<Call, ResponseView, T> decoder;
@@ -61,12 +67,14 @@ public final class TransactionCoordinator<T> {
             String jurisdiction,
             ClientSettings settings,
             Clock clock,
+            Scheduler scheduler,
             long firstNonce,
             ToIntFunction<Digest> partitioner,
             Consumer<Call> dispatcher,
             BiFunction<Call, ResponseView, T> decoder) {
         this.jurisdiction = jurisdiction;
         this.clock = clock;
+        this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.decoder = decoder;
         timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.requestTimeoutMillis());

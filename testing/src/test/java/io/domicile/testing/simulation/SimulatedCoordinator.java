@@ -41,6 +41,7 @@ final class SimulatedCoordinator {
                 Scenario.JURISDICTIONS.get(machine.jurisdiction),
                 ClientSettings.DEFAULT,
                 machine.clock,
+                events::scheduleNanos,
                 random.nextLong(),
                 digest -> cluster.maps.getTopology().getPartition(digest.high(), digest.low()),
                 call -> events.scheduleNanos(

@@ -4,6 +4,8 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
@@ -51,6 +53,51 @@ class TransactionConvoyTest {
                     .map(Failure::getCode)
                     .containsOnly(FailureCode.FAILURE_CODE_OVERLOADED);
         });
+    }
+
+    /** Each of many clients sends few transactions, so no client's own limits help. */
+    @Test
+    void returnsToItsRateAfterABurst() {
+        Topology topology = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT);
+        TransferScript.runWithNeighbors(topology, 20, ShardSettings.DEFAULT, transfers -> {
+            List<SimulatedCoordinator> coordinators = new ArrayList<>();
+            for (int count = 0; count < 80; count++) {
+                transfers.script.runForMillis(1);
+                coordinators.add(transfers.startCoordinator(EU));
+            }
+            SplittableRandom random = new SplittableRandom(1);
+            sendTransactions(transfers, coordinators, random, 12, 4_000);
+            sendTransactions(transfers, coordinators, random, 70, 15_000);
+
+            assertThat(sendTransactions(transfers, coordinators, random, 70, 5_000))
+                    .allMatch(outcome -> transfers.await(outcome).failure() == null);
+        });
+    }
+
+    private static List<CompletableFuture<Outcome<TransactionResult>>> sendTransactions(
+            TransferScript transfers,
+            List<SimulatedCoordinator> coordinators,
+            SplittableRandom random,
+            int intervalMillis,
+            int durationMillis) {
+        List<Customer> customers = new ArrayList<>(transfers.script.neighbors);
+        List<CompletableFuture<Outcome<TransactionResult>>> outcomes = new ArrayList<>();
+        for (int count = 0; count < durationMillis / intervalMillis; count++) {
+            Collections.shuffle(customers, random);
+            List<Customer> selected = List.copyOf(customers.subList(0, 5));
+            CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
+            Draws.drawElement(random, coordinators)
+                    .transactAcross(
+                            selected,
+                            selected.stream()
+                                    .map(customer -> TransferScript.createAdd(customer, 0)
+                                            .build())
+                                    .toList(),
+                            outcome::complete);
+            outcomes.add(outcome);
+            transfers.script.runForMillis(intervalMillis);
+        }
+        return outcomes;
     }
 
     @Test

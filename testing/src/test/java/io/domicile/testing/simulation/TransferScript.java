@@ -67,7 +67,13 @@ final class TransferScript {
     }
 
     static void runWithoutPayee(Topology topology, ShardSettings settings, Consumer<TransferScript> steps) {
-        FaultScript.runWithOnlyNeighbors(topology, 2, settings, script -> {
+        runWithNeighbors(topology, 2, settings, steps);
+    }
+
+    /** The payee does not exist, and the payer is the last neighbor. */
+    static void runWithNeighbors(
+            Topology topology, int neighborCount, ShardSettings settings, Consumer<TransferScript> steps) {
+        FaultScript.runWithOnlyNeighbors(topology, neighborCount, settings, script -> {
             script.neighbors.forEach(neighbor -> script.recorder.recordAssumedCall(
                     neighbor,
                     Request.newBuilder().setCreateCustomer(CreateCustomer.getDefaultInstance()),
