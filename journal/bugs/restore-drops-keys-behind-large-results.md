@@ -10,4 +10,7 @@
 
 **Cost.** The first part can scan 256 MiB instead of 32. More than 8 MiB of small results are still dropped, after a confirmation.
 
+**Open.** A key that only the home replica cannot read is dropped too, after a confirmation. Salvaging it needs a new message between replicas, which was not attempted.
+`DamageRepairTest.restoreKeepsKeyThatOnlyTheOtherReplicasCanRead` is expected to fail.
+
 **Test.** `DamageRepairTest.restoreKeepsKeysWhoseResultsDoNotFit`, which replaces a test that expected the second execution.

@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a record store costs only the damaged customer, and only until a peer has sent a copy. */
 class DamageRepairTest {
@@ -283,6 +285,36 @@ class DamageRepairTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A restore salvages keys only at the home replica",
+            withExceptions = KnownBugException.class)
+    void restoreKeepsKeyThatOnlyTheOtherReplicasCanRead() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            String statement = "statement ".repeat(200);
+            script.write(EU, "read", statement);
+            Request.Builder write =
+                    script.createPut("key", "new").toBuilder().setIdempotencyKey(ByteString.copyFromUtf8("payment"));
+            write.getTransactionBuilder()
+                    .addOperations(script.createOperation(OperationType.OPERATION_TYPE_GET, "read"));
+            Response firstResult = script.call(EU, write.build());
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            damageText(script, script.getNode(EU, 0), statement, false);
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            Request.Builder restore = createRestore(script);
+            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+            assertThat(script.await(script.startUnrecordedCall(restore.build())))
+                    .matches(Response::hasPlacement);
+
+            Response repeat = script.await(script.startUnrecordedCall(write.build()));
+
+            KnownBugException.checkPromise(
+                    () -> assertThat(repeat.getTransaction().getVersion())
+                            .isEqualTo(firstResult.getTransaction().getVersion()));
+        });
+    }
+
     /** The export has only "large", and may or may not include the write of a record that it lacks. */
     @Test
     void restoreRefusesKeysOfWritesAfterItsExport() {
@@ -444,15 +476,19 @@ class DamageRepairTest {
     }
 
     private static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
+        damageText(script, node, VALUE, failsReads);
+    }
+
+    private static void damageText(FaultScript script, SimulatedNode node, String text, boolean failsReads) {
         node.holdDown(true);
         Device device = node.getDevice();
         for (String path : device.disk.listPaths()) {
             String bytes = path.startsWith("store-") ? device.readFile(path) : "";
-            for (int start = bytes.indexOf(VALUE); start >= 0; start = bytes.indexOf(VALUE, start + VALUE.length())) {
+            for (int start = bytes.indexOf(text); start >= 0; start = bytes.indexOf(text, start + text.length())) {
                 if (failsReads) {
-                    device.disk.makeSectorUnreadable(path, start + VALUE.length() / 2);
+                    device.disk.makeSectorUnreadable(path, start + text.length() / 2);
                 } else {
-                    device.disk.corruptBit(path, start + VALUE.length() / 2);
+                    device.disk.corruptBit(path, start + text.length() / 2);
                 }
             }
         }
