@@ -191,9 +191,10 @@ final class RestoreCommand {
     /** Later requests decode the stored results and the restores, and could not answer if one were malformed. */
     private static boolean hasValidKeys(RestoreRecords part) {
         try {
-            RestoreHistory.parseFrom(part.getRestoreHistory());
+            var _ = RestoreHistory.parseFrom(part.getRestoreHistory());
             for (StoredRecord result : part.getResultsList()) {
-                Response.parseFrom(StoredResult.parseFrom(result.getValue()).getResponse());
+                var _ = Response.parseFrom(
+                        StoredResult.parseFrom(result.getValue()).getResponse());
                 if (!result.getKey().startsWith(SystemKeys.FIRST_RESULT)
                         || result.getKey().size() > Limits.MAX_KEY_BYTES) {
                     return false;

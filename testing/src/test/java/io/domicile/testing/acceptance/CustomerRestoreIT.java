@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ class CustomerRestoreIT {
     private static final int RECORD_COUNT = 40_000;
 
     private final List<Process> processes = new ArrayList<>();
+    private final Map<String, Long> paymentVersions = new HashMap<>();
     private DomicileClient connection;
     private BlockingClient client;
     private boolean hasDamagedCustomers;
@@ -81,7 +84,8 @@ class CustomerRestoreIT {
         runRestore("eu:killed", createExport("eu:killed", "second")).requireSuccess();
 
         assertThat(listQuarantinedCustomers()).doesNotContain("eu:killed");
-        sendPayment("eu:killed", "payment");
+        // The file has no versions, so it does not say whether it includes the payment.
+        assertThatThrownBy(() -> sendPayment("eu:killed", "payment")).hasMessageStartingWith("outcome_unknown");
         assertThat(exportLines("eu:killed")).hasSize(RECORD_COUNT).allMatch(line -> line.contains("second/"));
     }
 
@@ -101,7 +105,9 @@ class CustomerRestoreIT {
 
     @Test
     void retryOfPaymentAfterRestoreHasNoEffect() throws IOException {
-        runRestore("eu:kept", createLine("eu:kept", "balance")).requireSuccess();
+        String line = createLine("eu:kept", "balance");
+        runRestore("eu:kept", line.replace("}", ", \"version\": " + paymentVersions.get("eu:kept") + "}"))
+                .requireSuccess();
 
         sendPayment("eu:kept", "payment");
 
@@ -128,7 +134,8 @@ class CustomerRestoreIT {
         for (String customerId : CUSTOMER_IDS) {
             client.createCustomer(customerId, "eu-1");
             client.put(customerId, "document", Contents.ofUtf8("-".repeat(4_000) + DAMAGED_TEXT));
-            sendPayment(customerId, customerId.equals("eu:lost") ? DAMAGED_TEXT : "payment");
+            paymentVersions.put(
+                    customerId, sendPayment(customerId, customerId.equals("eu:lost") ? DAMAGED_TEXT : "payment"));
         }
         IntStream.range(0, FILLER_COUNT).forEach(index -> client.createCustomer("eu:filler-" + index, "eu-1"));
         for (String region : REGIONS) {
@@ -169,9 +176,12 @@ class CustomerRestoreIT {
         return unsavedIds.isEmpty();
     }
 
-    private void sendPayment(String customerId, String idempotencyKey) {
-        client.transact(
-                customerId, List.of(Operation.add("balance", 100)), RequestOptions.withIdempotencyKey(idempotencyKey));
+    private long sendPayment(String customerId, String idempotencyKey) {
+        return client.transact(
+                        customerId,
+                        List.of(Operation.add("balance", 100)),
+                        RequestOptions.withIdempotencyKey(idempotencyKey))
+                .version();
     }
 
     /** Returns a command that has sent a request, and waits for the end of its standard input. */
