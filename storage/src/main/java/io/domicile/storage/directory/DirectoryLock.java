@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.storage.disk.FileDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ final class DirectoryLock implements AutoCloseable {
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     private final List<Path> directories = new ArrayList<>();
-    private final List<FileChannel> channels = new ArrayList<>();
+    private final List<Closeable> heldLocks = new ArrayList<>();
     private boolean isHeld = true;
 
     private DirectoryLock() {}
@@ -55,8 +56,8 @@ final class DirectoryLock implements AutoCloseable {
     public void close() throws IOException {
         if (isHeld) {
             isHeld = false;
-            for (FileChannel channel : channels) {
-                channel.close();
+            for (Closeable heldLock : heldLocks) {
+                heldLock.close();
             }
             directories.forEach(LOCKED_DIRECTORIES::remove);
         }
@@ -83,8 +84,15 @@ final class DirectoryLock implements AutoCloseable {
             return false;
         }
         directories.add(directory);
+        // The lock file can be deleted while it is locked. Releases before 0.5.0 lock only that file.
+        Closeable directoryLock = FileDisk.tryLockDirectory(directory, isShared);
+        if (directoryLock == null) {
+            return false;
+        }
+        heldLocks.add(directoryLock);
         Path file = directory.resolve(DataDirectory.LOCK_NAME);
-        channels.add(isShared ? FileChannel.open(file, READ) : FileChannel.open(file, CREATE, WRITE));
-        return channels.getLast().tryLock(0, Long.MAX_VALUE, isShared) != null;
+        FileChannel channel = isShared ? FileChannel.open(file, READ) : FileChannel.open(file, CREATE, WRITE);
+        heldLocks.add(channel);
+        return channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real directory, with one thread per queue. */
 public final class FileDisk implements Disk {
@@ -95,6 +97,11 @@ public final class FileDisk implements Disk {
         } catch (IOException e) {
             throw describeFailure("sync", directory, e);
         }
+    }
+
+    /** Locks the directory itself with flock(2) until the result is closed. Returns null if a conflicting lock exists. */
+    public static @Nullable Closeable tryLockDirectory(Path path, boolean isShared) throws IOException {
+        return SystemCalls.tryLockDirectory(path, isShared);
     }
 
     /** Returns the number by which ext4 and XFS tell the successive files of one inode number apart. */

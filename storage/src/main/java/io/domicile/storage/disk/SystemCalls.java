@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -14,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** File operations of Linux that the JDK lacks. Each opens its file by path, since a channel hides its descriptor. */
 final class SystemCalls {
@@ -23,6 +25,11 @@ final class SystemCalls {
     private static final int O_RDONLY = 0;
     private static final int O_CLOEXEC = 0x80000;
     private static final long FS_IOC_GETVERSION = 0x80087601L;
+    private static final int F_DUPFD_CLOEXEC = 1030;
+    private static final int LOCK_SH = 1;
+    private static final int LOCK_EX = 2;
+    private static final int LOCK_NB = 4;
+    private static final int EWOULDBLOCK = 11;
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
@@ -32,6 +39,8 @@ final class SystemCalls {
 
     private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+    private static final MethodHandle DUPLICATE = linkFunction("fcntl", JAVA_INT, JAVA_INT, JAVA_INT);
+    private static final MethodHandle FLOCK = linkFunction("flock", JAVA_INT, JAVA_INT);
     private static final MethodHandle IOCTL = linkFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle POSIX_FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle SYNC_FILE_RANGE =
@@ -73,6 +82,28 @@ final class SystemCalls {
                                     ? 0
                                     : getErrno(state));
             return generation.get(JAVA_LONG, 0);
+        }
+    }
+
+    /** Implements {@link FileDisk#tryLockDirectory}. The lock belongs to the open file, which a duplicate of the descriptor keeps. */
+    static @Nullable Closeable tryLockDirectory(Path path, boolean isShared) throws IOException {
+        int[] lockDescriptor = {-1};
+        invokeOnFile(path, O_RDONLY, (state, descriptor) -> {
+            if ((int) FLOCK.invokeExact(state, descriptor, (isShared ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {
+                return getErrno(state) == EWOULDBLOCK ? 0 : getErrno(state);
+            }
+            lockDescriptor[0] = (int) DUPLICATE.invokeExact(state, descriptor, F_DUPFD_CLOEXEC, 0);
+            return lockDescriptor[0] < 0 ? getErrno(state) : 0;
+        });
+        return lockDescriptor[0] < 0 ? null : () -> closeDescriptor(lockDescriptor[0]);
+    }
+
+    private static void closeDescriptor(int descriptor) {
+        try (Arena arena = Arena.ofConfined()) {
+            // close(2) releases the descriptor even if it reports an error.
+            var _ = (int) CLOSE.invokeExact(arena.allocate(STATE_LAYOUT), descriptor);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot close descriptor " + descriptor, e);
         }
     }
 

@@ -156,6 +156,22 @@ class DataDirectoryTest {
         assertThat(isUntrusted(path)).isFalse();
     }
 
+    /** Only the kernel knows that the renamed directory is the locked one, as it would for another process. */
+    @Test
+    void secondOpenIsRefusedAfterTheLockFileIsDeleted() throws IOException {
+        Path renamedPath = root.resolve("renamed");
+        try (DataDirectory _ = DataDirectory.open(path, STAMP, false)) {
+            Files.delete(path.resolve(DataDirectory.LOCK_NAME));
+            Files.move(path, renamedPath);
+
+            assertThatThrownBy(() -> DataDirectory.open(renamedPath, STAMP, true))
+                    .hasMessageContaining("is locked");
+
+            Files.move(renamedPath, path);
+        }
+        assertThat(isUntrusted(path)).isFalse();
+    }
+
     @Test
     void otherStampIsRefusedWithoutChanges() throws IOException {
         List<Path> files = listTree(path);
