@@ -67,6 +67,11 @@ public final class Requests {
                 && !request.hasProbe();
     }
 
+    /** Returns whether an erasure may need the request first, so that a customer who is damaged on every replica accepts it. */
+    public static boolean unblocksErasure(Request request) {
+        return request.hasAbortMove() || request.hasListHolds() || request.hasRemoveHold();
+    }
+
     /** Returns whether the request may be sent only after a confirmation of residence. */
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()

@@ -273,7 +273,9 @@ public final class CommandExecutor {
 
     /** Returns whether {@code request} must wait for a transaction across customers. A part first looks for its stored result. */
     private static boolean awaitsTransactions(OwnedCustomer customer, RequestView request) {
-        if (!request.isWrite()) {
+        if (customer.hasLostRecords() && Requests.unblocksErasure(request.toMessage())) {
+            return false;
+        } else if (!request.isWrite()) {
             return customer.isLockedForReads() && Requests.needsIntactRecords(request.toMessage());
         } else if (!request.hasTransaction()
                 && (request.hasRestoreRecords() || Requests.isErase(request.toMessage()))) {

@@ -17,6 +17,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.transaction.ControlExecutor;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Requests;
@@ -515,7 +516,10 @@ public final class RequestHandler {
         protected boolean needsIntactRecords(CustomerHeader header) {
             return request.hasTransactionControl()
                     ? ControlExecutor.needsIntactRecords(request.toMessage().getTransactionControl(), header.getWork())
-                    : Requests.needsIntactRecords(request.toMessage());
+                    : Requests.needsIntactRecords(request.toMessage())
+                            && !(Requests.unblocksErasure(request.toMessage())
+                                    && customers.isUnrepairable(
+                                            new Digest(request.getDigestHigh(), request.getDigestLow())));
         }
 
         @Override

@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
@@ -120,16 +121,48 @@ class DamageRepairTest {
 
             assertThat(script.call(EU, script.createGet("large")).getFailure().getDetail())
                     .contains("damaged on every replica");
-            Response erasure = script.call(
-                    EU,
-                    script.customer
-                            .createRequest()
-                            .setStartMove(StartMove.getDefaultInstance())
-                            .build());
 
-            script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            assertErasureEnds(script);
             assertThat(script.cluster.listNodes(EU))
                     .allMatch(node -> node.findShard(0).getStatus().getDamagedCustomerCount() == 0);
+        });
+    }
+
+    @Test
+    void abortsMoveOfCustomerWhoIsDamagedEverywhereAndErasesIt() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            storeValue(script);
+            script.cutLinks((from, to) -> from.jurisdiction != to.jurisdiction);
+            int attempt = script.startMove(EU, US);
+            markDamagedEverywhere(script);
+            script.healLinks();
+
+            script.abortMove(EU, attempt);
+
+            assertErasureEnds(script);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ABORTED);
+        });
+    }
+
+    @Test
+    void removesHoldOfCustomerWhoIsDamagedEverywhereAndErasesIt() {
+        FaultScript.run(script -> {
+            Request.Builder hold = script.customer
+                    .createRequest()
+                    .setPutHold(LegalHold.newBuilder().setName("case"));
+            assertThat(script.await(script.startUnrecordedCall(hold.build()))).matches(Response::hasPlacement);
+            markDamagedEverywhere(script);
+
+            Request.Builder listing = script.customer.createRequest().setListHolds(Empty.getDefaultInstance());
+            List<LegalHold> holds = script.await(script.startUnrecordedCall(listing.build()))
+                    .getHoldList()
+                    .getHoldsList();
+            assertThat(holds).map(LegalHold::getName).containsExactly("recovered");
+            Request.Builder removal = script.customer.createRequest().setRemoveHold(holds.getFirst());
+            assertThat(script.await(script.startUnrecordedCall(removal.build())))
+                    .matches(Response::hasPlacement);
+
+            assertErasureEnds(script);
         });
     }
 
@@ -468,6 +501,27 @@ class DamageRepairTest {
                         .addOperations(script.createPut("large", "exported")
                                 .getTransaction()
                                 .getOperations(0)));
+    }
+
+    private static void markDamagedEverywhere(FaultScript script) {
+        script.runForMillis(500);
+        for (SimulatedNode node : script.cluster.listNodes(EU)) {
+            SimulatedShard shard = node.findShard(0);
+            shard.execute(() -> shard.store.markCustomerDamaged(script.customer.digest()));
+        }
+        assertThat(script.call(EU, script.createGet("key")).getFailure().getCode())
+                .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+    }
+
+    private static void assertErasureEnds(FaultScript script) {
+        Response erasure = script.call(
+                EU,
+                script.customer
+                        .createRequest()
+                        .setStartMove(StartMove.getDefaultInstance())
+                        .build());
+        assertThat(erasure).matches(Response::hasMove);
+        script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
     }
 
     private static void storeValue(FaultScript script) {
