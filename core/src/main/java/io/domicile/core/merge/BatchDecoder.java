@@ -74,6 +74,16 @@ final class BatchDecoder {
         return !decodedChunks.isEmpty();
     }
 
+    /** Returns the size of the records in the next result of {@link #takeDecodedChunk}. */
+    long countNextRecordBytes() {
+        List<Part> parts = decodedChunks.element().parts();
+        long byteCount = 0;
+        for (int index = 0; parts != null && index < parts.size(); index++) {
+            byteCount += parts.get(index).mutations().getSizeBytes();
+        }
+        return byteCount;
+    }
+
     DecodedChunk takeDecodedChunk() {
         takenCount++;
         return decodedChunks.remove();

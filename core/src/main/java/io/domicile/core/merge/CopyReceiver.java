@@ -206,9 +206,11 @@ final class CopyReceiver {
         if (CopyPriority.isMergeRequest(sent.request()) && store.hasImportBacklog()) {
             return true;
         }
-        return workClass == WorkClass.CATCH_UP
-                ? health.isCheckpointLagging()
-                : importing != null && health.isBacklogged();
+        if (workClass == WorkClass.CATCH_UP) {
+            return health.isCheckpointLagging();
+        }
+        // Tombstones pass, since a backlog may last until an erasure ends.
+        return health.isBacklogged() && (importing != null || sent.stream().countNextRecordBytes() > 0);
     }
 
     /** Returns whether the stream continues. */

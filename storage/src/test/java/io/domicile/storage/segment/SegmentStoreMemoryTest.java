@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,27 @@ class SegmentStoreMemoryTest {
             awaitCallback(store::purge);
 
             assertThat(isMarkerInHeap(dumpDirectory.resolve("after.hprof"))).isFalse();
+        }
+    }
+
+    /** Each import exceeds a step, so it is queued for a spill. Installed imports are written faster than that queue advances. */
+    @Test
+    void writtenImportsLeaveTheHeap(@TempDir Path storeDirectory, @TempDir Path dumpDirectory) throws IOException {
+        SegmentStoreSettings settings = new SegmentStoreSettings(1 << 20, 1024, 256, 2048, 4, 1 << 20, 1 << 20);
+        try (RecordStore store = SegmentStore.open(shardThread.openDisk(storeDirectory), settings)) {
+            for (int index = 0; index < 100; index++) {
+                RecordStore.Import records = store.beginImport(createDigest(index), 0);
+                ByteString key = index == 80 ? ByteString.copyFrom(computeMarker()) : ByteString.copyFromUtf8("key");
+                records.add(List.of(StoredRecord.newBuilder()
+                        .setKey(key)
+                        .setValue(ByteString.copyFrom(new byte[2100]))
+                        .build()));
+                records.install(createHeader(1, 0));
+            }
+
+            shardThread.runUntil(() -> store.getDirtyBytes() == 0);
+
+            assertThat(isMarkerInHeap(dumpDirectory.resolve("heap.hprof"))).isFalse();
         }
     }
 

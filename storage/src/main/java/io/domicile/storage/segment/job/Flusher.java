@@ -140,6 +140,10 @@ public final class Flusher {
                     damage.markExtents(changes.customer);
                 }
                 changes.customer.flushing = null;
+                if (changes.spillQueued) {
+                    // The spiller's queue would retain records that no longer count as unsaved.
+                    changes.memtable = buffer.createMemtable();
+                }
             }
             mergeCandidates.forEach(merger.getCandidates()::considerCustomer);
             mergeCandidates.clear();
