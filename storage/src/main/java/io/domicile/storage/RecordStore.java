@@ -351,6 +351,12 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the fraction of its changes that the running checkpoint has written, or 1 if none is running. */
     double getCheckpointProgress();
 
+    /** Returns about how much more the store can write before {@link #hasCapacity} becomes false. */
+    long getSpareBytes();
+
+    /** Returns the size of the customer's records without I/O. It includes superseded ones that the store still has. */
+    long estimateCustomerBytes(Digest digest);
+
     /** Returns a recent measurement of the free space on the store's disk. */
     long getUsableBytes();
 

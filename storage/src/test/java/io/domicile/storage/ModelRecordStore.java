@@ -307,6 +307,16 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getSpareBytes() {
+        return getUsableBytes();
+    }
+
+    @Override
+    public long estimateCustomerBytes(Digest digest) {
+        return 0;
+    }
+
+    @Override
     public boolean acceptsDelta(Digest digest) {
         return customers.containsKey(digest) && !isCustomerDamaged(digest);
     }

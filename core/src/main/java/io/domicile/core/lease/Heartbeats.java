@@ -297,6 +297,7 @@ public final class Heartbeats {
                 .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
+                .setRewriteSpaceBytes(health.getRewriteSpaceBytes())
                 .setHasStalledWrites(health.hasStalledWrites())
                 .setHasSlowCheckpoints(health.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Eraser {
 
-    /** A replica that has not applied the decision after this time copies the customer's tombstone. */
+    /** A replica that has not applied the decision after this time copies the customer's tombstone. A purge leaves none, and waits for the log. */
     private static final long COPY_DELAY_MILLIS = 300;
 
     private static final int MAX_COPY_REQUESTS = 8;
@@ -182,7 +182,9 @@ final class Eraser {
                 jobs.remove(job.request);
                 return true;
             }
-            partition.requestCopy(job.getDigest(), sequence);
+            if (!job.request.getPurge()) {
+                partition.requestCopy(job.getDigest(), sequence);
+            }
             job.deadlineMillis = nowMillis + COPY_DELAY_MILLIS;
         }
         return false;

@@ -288,7 +288,7 @@ public final class MoveDriver {
         if (move.getState() == MoveState.MOVE_STATE_DONE) {
             status.setReceipt(move.getReceipt());
         } else if (Moves.isUndecided(move) && move.getPurge()) {
-            status.addWaitingFor(customer.admitsContents() ? "transactions or expiry" : "disk space");
+            status.addWaitingFor(customer.admitsPurge() ? "transactions or expiry" : "disk space");
         } else if (Moves.isUndecided(move)) {
             status.addWaitingFor(move.getDestinationJurisdiction());
             if (getSlots(move.getDestinationJurisdiction()).isQueued(customer.getDigest())) {

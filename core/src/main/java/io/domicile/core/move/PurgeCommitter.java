@@ -52,7 +52,7 @@ final class PurgeCommitter {
 
     /** Returns whether it has proposed the commit. An intent can hold values that it has read, so the commit waits for it. */
     boolean tryCommit(OwnedCustomer customer, Move purge) {
-        if (hasExpiredRecords(customer) || !customer.admitsContents() || !customer.tryDrainTransactions()) {
+        if (hasExpiredRecords(customer) || !customer.admitsPurge() || !customer.tryDrainTransactions()) {
             return false;
         }
         counters.count(Counter.CUSTOMERS_PURGED);

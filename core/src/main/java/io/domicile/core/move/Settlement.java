@@ -321,6 +321,7 @@ final class Settlement {
         ErasureRequest request = ErasureRequest.newBuilder()
                 .setCustomer(Positions.create(customer.getDigest(), move.getDecisionSequence()))
                 .setAttempt(move.getAttempt())
+                .setPurge(move.getPurge())
                 .build();
         if (holder.getDiskId() != getCurrentDiskId(holder)) {
             return false;

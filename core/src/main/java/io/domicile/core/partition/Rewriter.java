@@ -14,6 +14,9 @@ public final class Rewriter {
     private static final int MAX_BATCH_BYTES = 48 << 10;
     private static final long POLL_MILLIS = 10;
 
+    /** A rewrite needs this fraction of the records' size on top, for metadata and partly filled segments. */
+    private static final int SPACE_MARGIN_DIVISOR = 4;
+
     private final LocalClock clock;
     private final ShardHealth health;
     private final LoopScheduler scheduler;
@@ -51,11 +54,18 @@ public final class Rewriter {
         return rewrite != null && rewrite.isComplete();
     }
 
+    /** Returns the disk space that a rewrite of the customer needs. The store's reserve covers a small one. */
+    static long estimateSpaceBytes(Customers customers, Digest digest) {
+        long recordBytes = customers.getStore().estimateCustomerBytes(digest);
+        return recordBytes <= MAX_BATCH_BYTES ? 0 : recordBytes + recordBytes / SPACE_MARGIN_DIVISOR;
+    }
+
     private final class Job {
         private final LoopScheduler.Task task = scheduler.createTask(WorkClass.REQUEST_BLOCKING, this::runStep);
         private final RecordLoad load = new RecordLoad();
         private final Digest digest;
         private final RecordRewrite rewrite;
+        private long reservedBytes;
 
         Job(Digest digest, RecordRewrite rewrite) {
             this.digest = digest;
@@ -64,6 +74,7 @@ public final class Rewriter {
 
         private boolean runStep() {
             if (!rewrite.isOpen()) {
+                releaseSpace();
                 return false;
             }
             try {
@@ -79,6 +90,7 @@ public final class Rewriter {
             if (!rewrite.isComplete() && !customers.isDamaged(digest)) {
                 return true;
             }
+            releaseSpace();
             Partition partition = partitions.find(digest);
             if (partition != null) {
                 partition.wake();
@@ -91,13 +103,32 @@ public final class Rewriter {
 
         /** Returns false if it must wait. */
         private boolean copyBatch() {
-            if (!hasRoomForBatch()
+            if (!tryReserveSpace()
+                    || !hasRoomForBatch()
                     || (!rewrite.hasStarted() && customers.hasImport(digest))
                     || !load.isReady(customers.getStore(), clock, () -> rewrite.tryScan(batchBytes), task::wakeTask)) {
                 return false;
             }
             rewrite.copyBatch(batch, batchBytes);
             return true;
+        }
+
+        /** A rewrite that filled the disk would stop all writes, and could neither end nor free its space. */
+        private boolean tryReserveSpace() {
+            if (reservedBytes == 0 && !rewrite.hasStarted()) {
+                long byteCount = estimateSpaceBytes(customers, digest);
+                if (byteCount > health.getRewriteSpaceBytes()) {
+                    return false;
+                }
+                reservedBytes = byteCount;
+                health.addReservedRewriteBytes(byteCount);
+            }
+            return true;
+        }
+
+        private void releaseSpace() {
+            health.addReservedRewriteBytes(-reservedBytes);
+            reservedBytes = 0;
         }
 
         /** A batch ends with a whole record, of any size. The first one needs only memory, so a full disk holds no small customer. */

@@ -190,6 +190,11 @@ public final class Peer {
         return lastReply.getHasCapacity();
     }
 
+    /** Returns false if the peer is reachable, and has reported less space for the rewrite of a purge than {@code byteCount}. */
+    public boolean mayHaveRewriteSpace(long byteCount) {
+        return !isReachable() || !lastReply.hasRewriteSpaceBytes() || lastReply.getRewriteSpaceBytes() >= byteCount;
+    }
+
     public boolean hasStalledWrites() {
         return lastReply.getHasStalledWrites() && isReachable();
     }

@@ -32,6 +32,7 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredResult;
 import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.storage.ReadLimitException;
@@ -385,7 +386,7 @@ final class Deduplicator {
             StoredResult result = StoredResult.parseFrom(encodedResult.toByteArray());
             Response.Builder response = Response.newBuilder().mergeFrom(result.getResponse());
             if (!result.getFingerprint().isEmpty()
-                    && !(hasSameCommand(result, request) && hasSameJurisdiction(result, response, request))) {
+                    && !(hasSameCommand(result, response, request) && hasSameJurisdiction(result, response, request))) {
                 return isEpochQuery(request) ? null : Failures.createMismatch();
             }
             counters.count(Counter.RESULTS_REPLAYED);
@@ -395,21 +396,23 @@ final class Deduplicator {
         }
     }
 
-    /** An epoch query stands for the same command without an epoch. */
-    private boolean hasSameCommand(StoredResult result, RequestView request) {
+    /** An epoch query stands for the same command without an epoch. A purge names the jurisdiction to which it is sent. */
+    private boolean hasSameCommand(StoredResult result, Response.Builder response, RequestView request) {
         Slice command = getKeyedCommand(request);
-        if (isEpochQuery(request)) {
-            Request query = request.toMessage();
-            command = Slice.copyOf(
-                    query.hasRehome()
-                            ? Requests.normalizeRehome(query).toBuilder()
-                                    .clearExpectedEpoch()
-                                    .build()
-                                    .toByteString()
-                            : query.getStartMove().toBuilder()
-                                    .clearExpectedEpoch()
-                                    .build()
-                                    .toByteString());
+        if (request.getCommandCase() == Request.CommandCase.START_MOVE) {
+            StartMove.Builder move = request.toMessage().getStartMove().toBuilder();
+            if (isEpochQuery(request)) {
+                move.clearExpectedEpoch();
+            }
+            if (move.getPurge() && response.getMove().getPurge()) {
+                move.setDestinationJurisdiction(response.getMove().getDestinationJurisdiction());
+            }
+            command = Slice.copyOf(move.build().toByteString());
+        } else if (isEpochQuery(request)) {
+            command = Slice.copyOf(Requests.normalizeRehome(request.toMessage()).toBuilder()
+                    .clearExpectedEpoch()
+                    .build()
+                    .toByteString());
         } else if (request.getCommandCase() == Request.CommandCase.REHOME
                 && request.toMessage().getRehome().getHome() >= Topology.REGION_COUNT) {
             command = Slice.copyOf(Requests.normalizeRehome(request.toMessage()).toByteString());

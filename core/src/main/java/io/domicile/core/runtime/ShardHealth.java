@@ -43,6 +43,7 @@ public final class ShardHealth {
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
     private long startupMillis;
+    private long reservedRewriteBytes;
     private boolean busy;
     private boolean slow;
     private boolean shuttingDown;
@@ -59,6 +60,16 @@ public final class ShardHealth {
 
     public boolean hasCapacity() {
         return log.hasCapacity() && store.hasCapacity();
+    }
+
+    /** Returns the disk space that the rewrites of further purges can take without stopping writes. */
+    public long getRewriteSpaceBytes() {
+        return Math.max(0, store.getSpareBytes() - reservedRewriteBytes);
+    }
+
+    /** Reserves disk space for a rewrite, or releases it if {@code byteCount} is negative. */
+    public void addReservedRewriteBytes(long byteCount) {
+        reservedRewriteBytes += byteCount;
     }
 
     /** Updates {@link #isDiskFull}, and logs a change. */

@@ -527,6 +527,19 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getSpareBytes() {
+        return hasCapacity()
+                ? Math.max(0, storage.space().getRoomBytes() - CHECKPOINT_SPACE_FACTOR * buffer.getUnwrittenBytes())
+                : 0;
+    }
+
+    @Override
+    public long estimateCustomerBytes(Digest digest) {
+        Customer customer = storage.index().findVisible(digest);
+        return customer == null ? 0 : ChangeBuffer.estimateRecordBytes(customer);
+    }
+
+    @Override
     public long getStoredBytes() {
         return (long) storage.files().getOpenCount() * storage.settings().segmentBytes();
     }

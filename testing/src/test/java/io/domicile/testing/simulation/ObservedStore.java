@@ -252,6 +252,16 @@ record ObservedStore(
     }
 
     @Override
+    public long getSpareBytes() {
+        return delegate.getSpareBytes();
+    }
+
+    @Override
+    public long estimateCustomerBytes(Digest digest) {
+        return delegate.estimateCustomerBytes(digest);
+    }
+
+    @Override
     public boolean acceptsDelta(Digest digest) {
         return delegate.acceptsDelta(digest);
     }

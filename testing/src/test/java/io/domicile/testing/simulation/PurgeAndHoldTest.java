@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts of purges and legal holds. The seeds also purge, under all faults. */
 class PurgeAndHoldTest {
@@ -148,6 +150,66 @@ class PurgeAndHoldTest {
             script.waitUntilSettled();
             script.call(EU, script.createRehome(1));
             assertThat(script.read(EU, "key")).isEqualTo("new");
+        });
+    }
+
+    @Test
+    void purgeThatIsRepeatedAfterAMoveGetsItsFirstResult() {
+        FaultScript.run(script -> {
+            String moveId = sendRequest(script, EU, addKey(createPurge(script, EU), "purge"))
+                    .getMove()
+                    .getMoveId();
+            script.waitForMove(MoveId.parse(moveId).attempt(), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            Response repeat = sendRequest(script, US, addKey(createPurge(script, US), "purge"));
+
+            assertThat(repeat.getMove().getMoveId()).isEqualTo(moveId);
+        });
+    }
+
+    /** The disk of {@code region} accepts writes, but lacks the space for a second copy of the customer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void purgeThatDoesNotFitWaitsBeforeItsCommit(int region) {
+        FaultScript.run(FaultScript.createSettings(4_000, 50_000), script -> {
+            IntStream.range(0, 60).forEach(index -> script.write(EU, "key" + index, "v".repeat(10_000)));
+            script.runForMillis(5_000);
+            SimulatedDisk disk = script.getNode(EU, region).getDevice().disk;
+            disk.setCapacityBytes(disk.getUsedBytes() + 450_000);
+            script.runForMillis(2_000);
+
+            int attempt = startPurge(script);
+            script.runForMillis(4_000);
+
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("disk space");
+            assertThat(script.getNode(EU, region).findShard(0).store.hasCapacity())
+                    .isTrue();
+            script.write(EU, "key", "new");
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void returningReplicaStartsNoRewriteThatWouldFillItsDisk() {
+        FaultScript.run(FaultScript.createSettings(4_000, 50_000), script -> {
+            IntStream.range(0, 60).forEach(index -> script.write(EU, "key" + index, "v".repeat(10_000)));
+            script.runForMillis(5_000);
+            SimulatedNode replica = script.getNode(EU, 2);
+            SimulatedDisk disk = replica.getDevice().disk;
+            disk.setCapacityBytes(disk.getUsedBytes() + 450_000);
+            script.runForMillis(2_000);
+            int attempt = startPurge(script);
+            script.runForMillis(500);
+            replica.holdDown(/* losesPower= */ false);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
+            replica.release();
+            script.runForMillis(8_000);
+
+            assertThat(replica.findShard(0).store.hasCapacity()).isTrue();
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 

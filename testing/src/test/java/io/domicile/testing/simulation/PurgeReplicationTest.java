@@ -213,17 +213,58 @@ class PurgeReplicationTest {
             script.neighbors.forEach(neighbor -> writeNeighbor(script, neighbor, DOCUMENT.repeat(4)));
             script.runForMillis(3_000);
             delayCheckpoints(leader, Duration.ofMillis(50));
-            StartMove.Builder purge =
-                    StartMove.newBuilder().setDestinationJurisdiction("eu").setPurge(true);
-            script.neighbors.forEach(neighbor -> script.startUnrecordedCall(
-                    neighbor.createRequest().setStartMove(purge).build()));
+            purgeNeighbors(script);
 
-            RecordStore store = leader.findShard(0).store;
-            script.waitUntil(() -> {
-                assertThat(store.getDirtyBytes()).isLessThan(3 * CHECKPOINT_BYTES);
-                return script.neighbors.stream()
-                        .allMatch(neighbor -> store.getHeader(neighbor.digest()).getGeneration() > 0);
-            });
+            assertBoundedUntilNeighborsArePurged(script, leader, 3 * CHECKPOINT_BYTES);
+        });
+    }
+
+    @Test
+    void slowReplicaRewritesPurgedCustomerWithoutACopy() {
+        FaultScript.run(FaultScript.createSettings(4_000, CHECKPOINT_BYTES), script -> {
+            SimulatedNode replica = script.getNode(EU, 2);
+            writeDocuments(script);
+            script.runForMillis(1_000);
+            delayCheckpoints(replica, Duration.ofMillis(200));
+
+            script.waitForMove(startPurge(script), MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.getCounter(replica, "copy_requests_sent")).isZero();
+        });
+    }
+
+    /** Each customer fits into the first batch of its copy, which the replica requests for a scrubbed write. */
+    @Test
+    void copiesOfPurgedCustomersAddBoundedUnsavedChanges() {
+        FaultScript.runWithNeighbors(60, FaultScript.createSettings(20_000, CHECKPOINT_BYTES), script -> {
+            SimulatedNode replica = script.getNode(EU, 2);
+            replica.holdDown(/* losesPower= */ false);
+            script.neighbors.forEach(neighbor -> writeNeighbor(script, neighbor, DOCUMENT.repeat(3)));
+            purgeNeighbors(script);
+            script.runForMillis(3_000);
+            replica.release();
+            script.waitUntil(replica::isRunning);
+            delayCheckpoints(replica, Duration.ofMillis(200));
+
+            assertBoundedUntilNeighborsArePurged(script, replica, 4 * CHECKPOINT_BYTES);
+        });
+    }
+
+    private static void purgeNeighbors(FaultScript script) {
+        StartMove.Builder purge =
+                StartMove.newBuilder().setDestinationJurisdiction("eu").setPurge(true);
+        script.neighbors.forEach(neighbor -> script.startUnrecordedCall(
+                neighbor.createRequest().setStartMove(purge).build()));
+    }
+
+    private static void assertBoundedUntilNeighborsArePurged(
+            FaultScript script, SimulatedNode node, long maxDirtyBytes) {
+        RecordStore store = node.findShard(0).store;
+        script.waitUntil(() -> {
+            assertThat(store.getDirtyBytes()).isLessThan(maxDirtyBytes);
+            return script.neighbors.stream()
+                    .map(neighbor -> store.getHeader(neighbor.digest()))
+                    .allMatch(header -> header != null && header.getGeneration() > 0);
         });
     }
 

@@ -95,6 +95,11 @@ public final class DiskSpace {
         return usableBytes >= computeRequiredBytes(byteCount);
     }
 
+    /** Returns the free space of the latest measurement without the reserves, which can be negative. */
+    public long getRoomBytes() {
+        return usableBytes - Math.max(0, computeRequiredBytes(0));
+    }
+
     private long computeRequiredBytes(long byteCount) {
         return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes + removalBytes - spareBytes;
     }

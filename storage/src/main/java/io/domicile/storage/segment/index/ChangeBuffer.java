@@ -4,6 +4,7 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
@@ -13,6 +14,7 @@ import io.domicile.storage.segment.memtable.ExtentImage;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.MergingCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -251,6 +253,24 @@ public final class ChangeBuffer {
         Changes pending = customer.pending;
         return customer.getUnsortedBytes()
                 + (pending == null ? 0 : pending.memtable.getEncodedBytes() + pending.getImageBytes());
+    }
+
+    /** Returns the approximate size of the customer's records in all layers that no newer one hides. */
+    public static long estimateRecordBytes(Customer customer) {
+        long byteCount = customer.getUnsortedBytes();
+        for (Changes layer : Arrays.asList(customer.pending, customer.flushing)) {
+            if (layer != null) {
+                byteCount += layer.estimateEncodedBytes() + sumLengths(layer.spilledExtents);
+                if (layer.cleared) {
+                    return byteCount;
+                }
+            }
+        }
+        return byteCount + sumLengths(customer.extents);
+    }
+
+    private static long sumLengths(long[] addresses) {
+        return Arrays.stream(addresses).map(Address::getLength).sum();
     }
 
     /** Returns the approximate size of the descriptor that a checkpoint writes for the customer. */
