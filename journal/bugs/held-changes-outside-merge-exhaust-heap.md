@@ -11,7 +11,12 @@ of each rewrite ignored the limit on unsaved changes, although it ends with a wh
 Every replica now detaches its held changes at the limit, except during a `region recover`. A follower that is still at the limit refuses further contents,
 also while it is untrusted. The first batch of a rewrite waits for checkpoints like the others. On a full disk it runs up to the limit for writes.
 
-`PurgeReplicationTest` shows it in `followerRetainsFewEntriesWhileItCopiesAPurgedCustomer`, `leaderRetainsFewEntriesWhileItRewritesACustomer` and
+That did not save the node with 170 missed purges. Two heap dumps had 260 MiB and more of records in the queue of the store's spiller. They were copies from
+peers, since the start of a purge stores a result and is therefore scrubbed too. The store had written them and no longer counted them, but the queue still
+referred to them. A flush now releases them. The first batch of a copy also waits while the shard is backlogged, and a holder that is asked for the statement
+of a purge requests no copy for that. `SegmentStoreMemoryTest.writtenImportsLeaveTheHeap` and two more tests of `PurgeReplicationTest` show these.
+
+`PurgeReplicationTest` shows the rest in `followerRetainsFewEntriesWhileItCopiesAPurgedCustomer`, `leaderRetainsFewEntriesWhileItRewritesACustomer` and
 `simultaneousRewritesAddBoundedUnsavedChanges`.
 
 Cost: a replica with detached changes is not caught up, and serves no listing or feed of that partition, until the copy or the rewrite ends. The purge of a small
