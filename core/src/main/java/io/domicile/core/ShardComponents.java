@@ -294,6 +294,7 @@ final class ShardComponents {
                 storeCommits,
                 partitions,
                 logRetention,
+                health,
                 () -> {
                     peers.persistDisks();
                     incarnations.persist();

@@ -131,6 +131,9 @@ public interface WriteAheadLog extends AutoCloseable {
     /** Returns the size of the durable records that have not been truncated, or the shard's share of the space that they keep from reuse if that is larger. */
     long getSizeBytes();
 
+    /** Measures the free space on the log's disk, which need not be that of the store. */
+    long queryUsableBytes();
+
     /** Returns false while the disk is too full for more than the records of a checkpoint. */
     default boolean hasCapacity() {
         return hasSpaceFor(LogPriority.ADMITTED_CHANGE);

@@ -5,6 +5,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.core.runtime.StoreCommits;
 import io.domicile.core.runtime.WorkClass;
@@ -43,6 +44,9 @@ public final class Checkpointer {
 
     /** Unapplied entries of at most this fraction of the checkpoint size are few. */
     private static final int SMALL_COPY_DIVISOR = 8;
+
+    /** So are those of at most this fraction of a long log. A catch-up keeps more unapplied than a small checkpoint size allows. */
+    private static final int LONG_LOG_COPY_DIVISOR = 4;
 
     private static final long MIN_SMALL_COPY_BYTES = 16 << 10;
 
@@ -92,6 +96,7 @@ public final class Checkpointer {
     private final StoreCommits storeCommits;
     private final Partitions partitions;
     private final LogRetention retention;
+    private final ShardHealth health;
 
     /** Logs the shard's own state again, so that a truncation at a mark keeps it. */
     private final Runnable shardStateWriter;
@@ -142,6 +147,7 @@ public final class Checkpointer {
             StoreCommits storeCommits,
             Partitions partitions,
             LogRetention retention,
+            ShardHealth health,
             Runnable shardStateWriter) {
         this.settings = settings;
         this.clock = clock;
@@ -156,6 +162,7 @@ public final class Checkpointer {
         this.shardStateWriter = shardStateWriter;
         this.partitions = partitions;
         this.retention = retention;
+        this.health = health;
         replayPosition = log.getRetainedPosition();
         scheduler.enableDeferral(
                 loopScheduler.createTask(WorkClass.STORE_MAINTENANCE, scheduler::runDeferredAction)::wakeTask);
@@ -277,7 +284,8 @@ public final class Checkpointer {
 
     /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
     private long computeCheckpointBytes() {
-        long maxBytes = Math.min(store.getUsableBytes() / USABLE_BYTES_PER_CHECKPOINT_BYTE, computeMaxReplayBytes());
+        long usableBytes = Math.min(store.getUsableBytes(), retention.getLogUsableBytes());
+        long maxBytes = Math.min(usableBytes / USABLE_BYTES_PER_CHECKPOINT_BYTE, computeMaxReplayBytes());
         return Math.min(settings.checkpointBytes(), Math.max(MIN_REDUCED_CHECKPOINT_BYTES, maxBytes));
     }
 
@@ -292,7 +300,9 @@ public final class Checkpointer {
     /** Copies of replayed entries stay in memory until they are durable, and every vote and commit waits behind them. */
     private boolean mayTruncateLog() {
         long smallCopyBytes = Math.max(MIN_SMALL_COPY_BYTES, settings.checkpointBytes() / SMALL_COPY_DIVISOR);
-        if (!replaying) {
+        if (retention.isLogLong() && countUnappliedBytes() <= log.getSizeBytes() / LONG_LOG_COPY_DIVISOR) {
+            return true;
+        } else if (!replaying) {
             return !partitions.hasBacklog() || countUnappliedBytes() <= smallCopyBytes || !log.hasCapacity();
         }
         long unappliedBytes = countUnappliedBytes();
@@ -333,6 +343,7 @@ public final class Checkpointer {
 
     private void startCheckpoint(boolean truncates) {
         checkpointRunning = true;
+        health.limitLogDuringCheckpoint();
         lastCheckpointTruncated = truncates;
         nextCheckpointMillis = clock.getNowMillis() + MIN_INTERVAL_MILLIS;
         counters.count(Counter.CHECKPOINTS);
@@ -343,6 +354,7 @@ public final class Checkpointer {
         coveredDirtyBytes = store.getDirtyBytes();
         Runnable onCompleted = () -> {
             checkpointRunning = false;
+            health.removeLogLimit();
             checkpointAwaited = false;
             markedLogBytes -= coveredLogBytes;
             waiters.forEach(Runnable::run);

@@ -52,6 +52,7 @@ public final class LogRetention {
     private int laggingGroupCount;
     private boolean defersBacklogs;
     private long lastMarkPosition;
+    private long logUsableBytes = Long.MAX_VALUE;
 
     /** The last time at which the log retained no truncated record, or released some. */
     private long lastReleaseMillis;
@@ -89,9 +90,17 @@ public final class LogRetention {
      * until they are few, and a restart replays the whole log, so a long log leaves little room.
      */
     public boolean hasBacklogCapacity() {
-        boolean isLogLong = log.getSizeBytes() > 2 * settings.checkpointBytes() + settings.retainedLogBytes();
         return partitions.countBacklogBytes()
-                < Math.max(isLogLong ? 0 : settings.retainedLogBytes(), getMinBacklogBytes());
+                < Math.max(isLogLong() ? 0 : settings.retainedLogBytes(), getMinBacklogBytes());
+    }
+
+    boolean isLogLong() {
+        return log.getSizeBytes() > 2 * settings.checkpointBytes() + settings.retainedLogBytes();
+    }
+
+    /** Returns the free space on the log's disk as of the last tick. */
+    long getLogUsableBytes() {
+        return logUsableBytes;
     }
 
     /** Returns whether this shard has so much to apply that leaders should send only the backlogs that a quorum needs. */
@@ -106,6 +115,7 @@ public final class LogRetention {
 
     /** {@code hasSlowPurges} says that erasures in the log are missing their deadline. */
     public void tick(boolean hasSlowPurges) {
+        logUsableBytes = log.queryUsableBytes();
         defersBacklogs = partitions.countBacklogBytes() >= 2 * getMinBacklogBytes();
         long diskBacklogBytes = compactLogs();
         if (log.getRetainedBytes() == 0) {
@@ -205,8 +215,7 @@ public final class LogRetention {
 
     /** The retained log takes at most half of the space that checkpoints of the full size do not need. */
     private boolean hasDiskPressure() {
-        long spareBytes =
-                store.getUsableBytes() - Checkpointer.USABLE_BYTES_PER_CHECKPOINT_BYTE * settings.checkpointBytes();
+        long spareBytes = logUsableBytes - Checkpointer.USABLE_BYTES_PER_CHECKPOINT_BYTE * settings.checkpointBytes();
         return spareBytes < log.getRetainedBytes() || !store.hasCapacity() || !log.hasSpaceFor(LogPriority.PERIODIC);
     }
 

@@ -14,6 +14,9 @@ public final class ShardHealth {
     /** The same for bulk copies. It is lower, so that they never cause the refusal of a write. */
     private static final int BULK_CHECKPOINTS = 2;
 
+    /** The size of a shorter log is dominated by padding and marks. */
+    private static final long MIN_LOG_LIMIT_BYTES = 1 << 20;
+
     /** Exceeds the interval between the peaks of unsaved changes under overload. */
     private static final long MIN_HEADROOM_MILLIS = 30_000;
 
@@ -44,6 +47,7 @@ public final class ShardHealth {
     private boolean hasCheckpointHeadroom;
     private long startupMillis;
     private long reservedRewriteBytes;
+    private long maxLogBytes = Long.MAX_VALUE;
     private boolean busy;
     private boolean slow;
     private boolean shuttingDown;
@@ -102,9 +106,24 @@ public final class ShardHealth {
         return log.getMinPriority();
     }
 
-    /** Returns whether changes arrive faster than checkpoints save them. */
+    /**
+     * Returns whether changes arrive faster than checkpoints save them. Overwrites of large values add only to the log, which a
+     * start holds in memory. On a full disk the checkpoint may wait for an erasure, and admission bounds the log.
+     */
     public boolean isBacklogged() {
-        return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes;
+        return store.getDirtyBytes() > BACKLOG_CHECKPOINTS * checkpointBytes
+                || (maxLogBytes != Long.MAX_VALUE && log.getSizeBytes() > maxLogBytes && hasCapacity());
+    }
+
+    /** Limits the log until {@link #removeLogLimit}. Between checkpoints, a truncation may need the commit of further entries. */
+    public void limitLogDuringCheckpoint() {
+        maxLogBytes = Math.max(
+                Math.max(MIN_LOG_LIMIT_BYTES, BACKLOG_CHECKPOINTS * checkpointBytes),
+                log.getSizeBytes() + checkpointBytes / 2);
+    }
+
+    public void removeLogLimit() {
+        maxLogBytes = Long.MAX_VALUE;
     }
 
     /** Returns whether bulk copies and the writes of hot customers must wait for the running checkpoint. */
@@ -115,7 +134,7 @@ public final class ShardHealth {
     /** Updates {@link #hasSlowCheckpoints} and {@link #hasCheckpointHeadroom}. It is called every {@code tickMillis}. */
     public void sampleUnsavedChanges(long nowMillis, long tickMillis) {
         continuousBacklogMillis = isBacklogged() ? continuousBacklogMillis + tickMillis : 0;
-        if (isCheckpointLagging()) {
+        if (isCheckpointLagging() || isBacklogged()) {
             backlogMillis += isBacklogged() ? tickMillis : 0;
             lagExpiryMillis = nowMillis + LAG_EXPIRY_MILLIS;
             headroomStartMillis = nowMillis + MIN_HEADROOM_MILLIS;

@@ -391,6 +391,11 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
+    public long queryUsableBytes() {
+        return log.queryUsableBytes();
+    }
+
+    @Override
     public LogPriority getMinPriority() {
         if (!allocationFailed) {
             return LogPriority.PERIODIC;

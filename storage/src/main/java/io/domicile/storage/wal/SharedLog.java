@@ -125,6 +125,10 @@ public final class SharedLog implements AutoCloseable {
         files.close();
     }
 
+    long queryUsableBytes() {
+        return disk.getUsableBytes();
+    }
+
     LogSettings getSettings() {
         return settings;
     }

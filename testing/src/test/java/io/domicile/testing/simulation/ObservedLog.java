@@ -31,6 +31,8 @@ final class ObservedLog implements WriteAheadLog {
     /** The replay names no commit of the store, like that of an earlier release's log. */
     private final boolean omitsStoreCommits;
 
+    private long maxUsableBytes = Long.MAX_VALUE;
+
     ObservedLog(
             WriteAheadLog delegate,
             IntConsumer durableWriteObserver,
@@ -177,6 +179,16 @@ final class ObservedLog implements WriteAheadLog {
     @Override
     public void runAfterDeferredErasures(Digest owner, Runnable onErased) {
         delegate.runAfterDeferredErasures(owner, onErased);
+    }
+
+    /** Makes the log report at most {@code byteCount} of free space, as if it had a volume of its own. */
+    void limitUsableBytes(long byteCount) {
+        maxUsableBytes = byteCount;
+    }
+
+    @Override
+    public long queryUsableBytes() {
+        return Math.min(maxUsableBytes, delegate.queryUsableBytes());
     }
 
     @Override
