@@ -112,6 +112,7 @@ abstract class UpgradeIT {
         assertRetriesReplay();
         assertStateIsAsExpected();
         assertErasureReachesOldFiles();
+        assertPreparedDataIsIntact();
 
         CLUSTER.runLocal("stop");
         assertThat(listDistrustWarnings()).isEqualTo(distrustWarnings);
@@ -127,6 +128,9 @@ abstract class UpgradeIT {
     String getWrongSecretError() {
         return "the stored customers were created with another one";
     }
+
+    /** Checks what {@link #prepareDisks} has written. All nodes run this version. */
+    void assertPreparedDataIsIntact() throws IOException {}
 
     static void replaceDisk(String region) {
         CLUSTER.runLocal("kill", region);
@@ -389,7 +393,7 @@ abstract class UpgradeIT {
         return "Idempotency-Key: " + key;
     }
 
-    private static JsonNode finishMove(String... arguments) throws IOException {
+    static JsonNode finishMove(String... arguments) throws IOException {
         return runJson(Stream.of(List.of("customer"), List.of(arguments), List.of("--wait"))
                 .flatMap(List::stream)
                 .toArray(String[]::new));
