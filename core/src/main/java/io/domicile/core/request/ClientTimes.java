@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.runtime.HybridClock;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionControl;
@@ -16,9 +17,15 @@ final class ClientTimes {
 
     /** Returns the refusal of {@code request}, or null. It is transient, because the shard may yet learn of the time from another. */
     static Response.@Nullable Builder checkTime(OwnedCustomer customer, RequestView request) {
+        if (!request.hasPart() && !request.hasTransactionControl()) {
+            return null;
+        }
+        HybridClock clock = customer.getPartition().getHybridClock();
+        // Shards on different nodes can have different median clocks, so none can tell whether the others will accept
+        // its times.
+        clock.requestExchange();
         long time = findTime(request);
-        if (time <= customer.getHeader().getCommitTime()
-                || customer.getPartition().getHybridClock().tryAcceptTime(time)) {
+        if (time <= customer.getHeader().getCommitTime() || clock.acceptsTime(time)) {
             return null;
         }
         return Failures.createUnavailable(
@@ -31,8 +38,6 @@ final class ClientTimes {
             TransactionControl control = request.toMessage().getTransactionControl();
             return Math.max(
                     control.getResolve().getDecisionTime(), control.getInquire().getPrepareTime());
-        } else if (!request.hasPart()) {
-            return 0;
         }
         TransactionPart part = request.getPart();
         return Math.max(part.getPrepare().getMinTime(), part.getDecide().getMaxPrepareTime());

@@ -18,8 +18,8 @@ public final class HybridClock {
     /** Covers the differences between the median clocks of a jurisdiction's shards. */
     private static final long MAX_SKEW_MICROS = 500_000;
 
-    /** A counter that is ahead of the clocks rises by 1 per entry. This covers the entries between two exchanges of the time. */
-    private static final long MAX_COUNTER_LEAD_MICROS = 250_000;
+    /** How far a shard that is ahead of this one's clocks advances until its time has passed two exchanges. */
+    private static final long MAX_COUNTER_LEAD_MICROS = 1_250_000;
 
     private final MedianClock medianClock;
     private final Durability durability;
@@ -28,7 +28,7 @@ public final class HybridClock {
     /** The highest time of a {@link TimeExchange}. */
     private long sharedTime;
 
-    private boolean hasRefusedTime;
+    private boolean needsExchange;
 
     public HybridClock(MedianClock medianClock, Durability durability) {
         this.medianClock = medianClock;
@@ -64,21 +64,23 @@ public final class HybridClock {
     }
 
     /**
-     * Returns whether a shard of this jurisdiction can have issued {@code time}, which a client has sent. The bound does not add a margin
-     * to the counter, or a series of requests could raise it without limit. After a refusal, the shard asks for the time of the others.
+     * Returns whether a shard of this jurisdiction can have issued {@code time}, which a client has sent. While no shard is ahead of the
+     * clocks, the bound adds no margin to the counter, or a series of requests could raise it without limit.
      */
-    public boolean tryAcceptTime(long time) {
+    public boolean acceptsTime(long time) {
         long clockBound = TimeUnit.MILLISECONDS.toMicros(medianClock.getUpperWallMillis()) + MAX_SKEW_MICROS;
-        boolean isAccepted = time <= Math.max(highestTime, clockBound)
+        return time <= Math.max(highestTime, clockBound)
                 || (sharedTime > clockBound + MAX_SKEW_MICROS && time <= sharedTime + MAX_COUNTER_LEAD_MICROS);
-        hasRefusedTime |= !isAccepted;
-        return isAccepted;
     }
 
-    /** Returns whether this shard has refused a time since the last call, or others could refuse its own. */
+    public void requestExchange() {
+        needsExchange = true;
+    }
+
+    /** Returns whether an exchange was requested since the last call, or the counter is ahead of the clocks. */
     public boolean pollExchangeNeed() {
-        boolean isNeeded = hasRefusedTime || highestTime > getMedianTime() + MAX_SKEW_MICROS / 2;
-        hasRefusedTime = false;
+        boolean isNeeded = needsExchange || highestTime > getMedianTime() + MAX_SKEW_MICROS / 2;
+        needsExchange = false;
         return isNeeded;
     }
 

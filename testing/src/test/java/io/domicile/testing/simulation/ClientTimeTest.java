@@ -115,6 +115,29 @@ class ClientTimeTest {
         });
     }
 
+    /** The two partitions have no node in common, and all clocks of the payee's are ahead. */
+    @Test
+    void paysBetweenShardsWhoseMedianClocksDiffer() {
+        Topology topology = ScaleSimulation.createTopology(3, FaultScript.PARTITION_COUNT);
+        TransferScript.runWithoutPayee(topology, ShardSettings.DEFAULT, transfers -> {
+            FaultScript script = transfers.script;
+            script.initializeCustomer();
+            // The agents' reports would carry the time to the catalog.
+            script.cluster.listNodes(EU).forEach(node -> node.getAgent().stop());
+            script.cluster.listNodes(EU).stream()
+                    .filter(node -> node.findShard(0).store.getHeader(transfers.payee.digest()) != null)
+                    .forEach(node -> node.machine.clock.stepWallClock(60_000));
+            script.runForMillis(5_000);
+
+            for (int count = 0; count < 5; count++) {
+                assertThat(transfers.pay(1, "").failure()).isNull();
+            }
+
+            transfers.assertPaid(5);
+            assertThat(countRefusals(script)).isPositive();
+        });
+    }
+
     private static long countRefusals(FaultScript script) {
         return script.cluster.listNodes(EU).stream()
                 .flatMap(node -> node.getShards().stream())

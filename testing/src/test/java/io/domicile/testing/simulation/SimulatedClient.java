@@ -74,6 +74,7 @@ final class SimulatedClient implements ClientNetwork {
                 clientClock.observeFrame(frame.getSentMillis(), getNodeMillis());
                 shard.receiveRequests(
                         frame.getRequestsList(),
+                        /* isFromNode= */ !machine.hostsClient,
                         view -> clientClock.applyDeadline(view, getNodeMillis()),
                         this::sendResponse);
                 long lastCallId = frame.getRequestsList().getLast().getCallId();

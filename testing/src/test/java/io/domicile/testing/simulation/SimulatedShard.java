@@ -224,13 +224,21 @@ final class SimulatedShard implements Network {
         receiveRequests(List.of(request), _ -> {}, responder);
     }
 
-    /** Passes one batch. Like the server, it overwrites the requests' bytes afterwards. */
     void receiveRequests(List<Request> requests, Consumer<RequestView> deadlineSetter, Consumer<Response> responder) {
+        receiveRequests(requests, /* isFromNode= */ false, deadlineSetter, responder);
+    }
+
+    /** Passes one batch. Like the server, it overwrites the requests' bytes afterwards. */
+    void receiveRequests(
+            List<Request> requests,
+            boolean isFromNode,
+            Consumer<RequestView> deadlineSetter,
+            Consumer<Response> responder) {
         List<RequestView> views = requests.stream().map(RequestView::copyOf).toList();
         views.forEach(deadlineSetter);
         shard.receiveBatch(views, () -> {
             for (int requestIndex = 0; requestIndex < views.size(); requestIndex++) {
-                submitRequest(requests.get(requestIndex), views.get(requestIndex), responder);
+                submitRequest(requests.get(requestIndex), views.get(requestIndex), isFromNode, responder);
             }
         });
         for (RequestView view : views) {
@@ -239,7 +247,7 @@ final class SimulatedShard implements Network {
         }
     }
 
-    private void submitRequest(Request request, RequestView view, Consumer<Response> responder) {
+    private void submitRequest(Request request, RequestView view, boolean isFromNode, Consumer<Response> responder) {
         boolean[] answered = {false};
         // The catalog and backup agents never stop, so a count of their requests would rarely be 0 on all nodes at
         // once.
@@ -264,7 +272,9 @@ final class SimulatedShard implements Network {
         };
         shard.receiveRequest(
                 view,
-                view.isForCatalog() ? Role.NODE : isFromBackup ? Role.BACKUP : Role.ADMIN,
+                view.isForCatalog() || (isFromNode && view.hasTransactionControl())
+                        ? Role.NODE
+                        : isFromBackup ? Role.BACKUP : Role.ADMIN,
                 request.hasRenewLeases() ? node.getCollector().bindResponder(checker) : checker);
     }
 
