@@ -17,4 +17,5 @@ the map now takes the confirmation only from its own region.
 
 Cost: failbacks, drains and rebuilds wait for the copy. A drained replica stays while its successor is down.
 
-Not covered: if the successor is on the departing replica's own node, the other regions still confirm.
+If a new replica waits for the departing one's own node, and no other one of the region is reachable, the other regions still confirm. A first version asked a
+dead successor for ever in that case, which a random seed showed.

@@ -61,13 +61,15 @@ public final class Departures {
         }
     }
 
-    /** A successor on this node cannot open before the departure, so the other regions confirm in its place. */
+    /** A new replica on this node cannot open before the departure, so the other regions confirm if its own region cannot. */
     private List<RemoteReplica> listConfirmingReplicas(Partition partition) {
         List<RemoteReplica> others = partition.getReplicas().getListedOthers();
         List<RemoteReplica> successors = others.stream()
                 .filter(other -> other.region() == localShard.getRegion())
                 .toList();
-        return successors.isEmpty() ? others : successors;
+        boolean blocksNewReplica = partition.getReplicas().getListed().stream()
+                .anyMatch(replica -> replica.nodeId() == localShard.getNodeId());
+        return blocksNewReplica && successors.stream().noneMatch(RemoteReplica::isReachable) ? others : successors;
     }
 
     private static boolean servesWithout(RaftGroup group, int replicaId) {
