@@ -8,12 +8,14 @@ import static io.domicile.storage.segment.TestRecords.readRecords;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.ExtentBatch;
 import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -66,6 +68,24 @@ class ExtentCopyTest {
         assertThat(target.getDirtyBytes()).isZero();
         assertThat(readRecords(target, DIGEST)).isEqualTo(expected);
         assertThat(readRecords(targetDisk.reopenAfterCrash(), DIGEST)).isEqualTo(expected);
+    }
+
+    @Test
+    void deltaFromCopyHasUnsavedDeletionOfSource() {
+        applyMutation(createRecord("intent", SECRET).toBuilder().setVersion(2).build(), source);
+        saveSource();
+        StoredRecord deletion =
+                createDeletion("intent").toBuilder().setVersion(2).build();
+        applyMutation(deletion, source);
+        // A scan sorts the deletion into the memtable.
+        assertThat(readRecords(source, DIGEST)).isEmpty();
+
+        exportCustomer(() -> {});
+        importCustomer();
+
+        List<StoredRecord> delta = new ArrayList<>();
+        target.scanSlice(DIGEST, ByteString.EMPTY, 2, Integer.MAX_VALUE, record -> delta.add(record.toMessage()));
+        assertThat(delta).containsExactly(deletion);
     }
 
     @Test

@@ -197,13 +197,7 @@ public final class ChangeBuffer {
             RecordCursor cursor = customer.pending.memtable.openCursor(MergingCursor.MIN_KEY, false);
             RecordView mutation = new RecordView();
             for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                if (record.isDeleted()) {
-                    mutation.getKey().wrap(record.copyKey());
-                    mutation.setMetadata(0, true, 0);
-                } else {
-                    record.decode(mutation);
-                }
-                visitor.accept(mutation);
+                visitor.accept(record.decodeMutation(mutation));
             }
         }
         visitUnsortedMutations(customer, visitor);
