@@ -181,7 +181,7 @@ final class LoopbackCluster implements AutoCloseable {
                         : request.hasRenewLease() || request.hasRenewLeases() || request.hasGetNonResidents()
                                 ? Response.newBuilder().setLeaseRenewal(LeaseRenewal.getDefaultInstance())
                                 : script.apply(request);
-                responses.addResponses(response.setResident(true).setCallId(request.getCallId()));
+                responses.addResponses(response.setResident(isResident).setCallId(request.getCallId()));
             }
             connection.send(responses.build());
             connection.flush();

@@ -43,7 +43,8 @@ final class SimulatedDirectory implements Disk {
     public boolean allocateFile(String name, long sizeBytes) {
         SimulatedFileSystem fileSystem = getFileSystem();
         SimulatedFile existingFile = fileSystem.getFiles().get(directory + name);
-        if (sizeBytes - (existingFile == null ? 0 : existingFile.getSizeBytes()) > getUsableBytes()) {
+        if (sizeBytes - (existingFile == null ? 0 : existingFile.getSizeBytes()) > getUsableBytes()
+                || (existingFile == null && !device.hasFreeInode())) {
             return false;
         }
         device.beginMutation();

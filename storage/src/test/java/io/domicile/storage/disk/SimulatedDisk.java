@@ -94,6 +94,7 @@ public final class SimulatedDisk {
     private @Nullable Overwrite failingOverwrite;
     private long readsUntilOutage;
     private long failingReadCount;
+    private int maxFileCount = Integer.MAX_VALUE;
     private boolean outageReportsEio;
     private boolean inBackgroundTask;
     private @Nullable CrashPoint crashPoint;
@@ -183,6 +184,15 @@ public final class SimulatedDisk {
     /** Sets the device's size. With 0, every allocation fails. */
     public void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Sets the number of inodes, which does not affect the reported free space. */
+    public void setMaxFileCount(int maxFileCount) {
+        this.maxFileCount = maxFileCount;
+    }
+
+    boolean hasFreeInode() {
+        return getFileSystem().getFiles().size() < maxFileCount;
     }
 
     public void failNextSync() {

@@ -164,6 +164,13 @@ final class ClusterExtension
         return commandLine.apply(command.toArray(String[]::new));
     }
 
+    /** Repeats a command, which is split at its spaces, as an operator would on a busy machine. */
+    void runUntilSuccess(String commandLine) {
+        waitUntil(
+                "'" + commandLine + "' succeeds",
+                () -> runCommand(commandLine.split(" ")).exitCode() == 0);
+    }
+
     JsonNode runForJson(String... arguments) throws IOException {
         String[] command =
                 Stream.concat(Stream.of(arguments), Stream.of("--output=json")).toArray(String[]::new);

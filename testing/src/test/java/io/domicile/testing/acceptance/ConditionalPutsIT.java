@@ -14,6 +14,7 @@ import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
 import io.domicile.protocol.Limits;
+import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reorders the requests with which {@code import} and {@code customer restore} write records. */
 class ConditionalPutsIT {
@@ -67,6 +69,26 @@ class ConditionalPutsIT {
 
         assertValue("new", List.of("key"));
         assertThat(error).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A deleted record meets the condition 'absent' again",
+            withExceptions = KnownBugException.class)
+    void delayedRequestOfInterruptedRunRevivesNoDeletedRecord() {
+        List<Runnable> delayedRequests = new ArrayList<>();
+        TransactionSender delayingSender = (operations, options) -> {
+            delayedRequests.add(() -> sendTransaction(operations, options));
+            throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+        };
+        assertThatThrownBy(() -> writeValue(delayingSender, "old", List.of("key")))
+                .hasMessageContaining("timed out");
+        writeValue(this::sendTransaction, "new", List.of("key"));
+        client.asBlocking().delete(customerId, "key");
+
+        Throwable error = catchThrowable(delayedRequests.getFirst()::run);
+
+        KnownBugException.throwIf(error == null, "the delayed request has created the record again");
     }
 
     @Test

@@ -36,6 +36,10 @@ record Curl(ClusterExtension cluster, String region, String role) {
 
     /** Sends one request. Later {@code options} override the credentials. */
     CommandResult runCurl(String method, String path, String... options) {
+        return CommandResult.runCommand(createCommand(method, path, options));
+    }
+
+    List<String> createCommand(String method, String path, String... options) {
         List<String> command = new ArrayList<>(List.of("curl", "--silent", "--show-error", "--noproxy", "*"));
         command.addAll(List.of("--max-time", "30", "--write-out", "%{http_code}", "--request", method));
         command.addAll(List.of(
@@ -48,7 +52,7 @@ record Curl(ClusterExtension cluster, String region, String role) {
         command.add(cluster.getNodeField(region, "http_url")
                 + (path.startsWith("/") ? "" : path.startsWith("?") ? "/v1/customers" : "/v1/customers/")
                 + path);
-        return CommandResult.runCommand(command);
+        return command;
     }
 
     Response sendOnce(String method, String path, String... options) {

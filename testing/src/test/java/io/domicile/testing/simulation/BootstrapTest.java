@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.BR;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
@@ -13,12 +14,14 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.WitnessedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -408,21 +411,23 @@ class BootstrapTest {
     @Test
     void twoLostJurisdictionsDoNotConfirmEachOther() {
         FaultScript.run(script -> {
-            List<SimulatedNode> lostNodes = new ArrayList<>(script.cluster.listNodes(EU));
-            lostNodes.addAll(script.cluster.listNodes(US));
-            List.of(EU, US).forEach(script.cluster.monitor::acceptDataLoss);
-            lostNodes.forEach(node -> node.holdDown(true));
-            for (SimulatedNode witness : script.cluster.listNodes(BR)) {
-                restartOnEmptyDisk(witness);
-                script.runForMillis(10_000);
-            }
-
-            lostNodes.forEach(node -> node.bootstrapDevice(false));
-            lostNodes.forEach(SimulatedNode::release);
-            script.runForMillis(10_000);
+            bootstrapTwoLostJurisdictions(script);
 
             assertFoundingIsRefused(script, EU);
             assertFoundingIsRefused(script, US);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the nodes' logs name the confirmation", withExceptions = KnownBugException.class)
+    void statusNamesAwaitedConfirmation() {
+        FaultScript.run(script -> {
+            bootstrapTwoLostJurisdictions(script);
+            assertFoundingIsRefused(script, EU);
+
+            List<String> problems = script.getHealth().listProblems();
+
+            checkPromise(() -> assertThat(problems).anyMatch(problem -> problem.contains("founding")));
         });
     }
 
@@ -457,6 +462,21 @@ class BootstrapTest {
             assertThat(nodes).noneMatch(node -> node.getDevice().wasEverDistrusted);
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
+    }
+
+    private static void bootstrapTwoLostJurisdictions(FaultScript script) {
+        List<SimulatedNode> lostNodes = new ArrayList<>(script.cluster.listNodes(EU));
+        lostNodes.addAll(script.cluster.listNodes(US));
+        List.of(EU, US).forEach(script.cluster.monitor::acceptDataLoss);
+        lostNodes.forEach(node -> node.holdDown(true));
+        for (SimulatedNode witness : script.cluster.listNodes(BR)) {
+            restartOnEmptyDisk(witness);
+            script.runForMillis(10_000);
+        }
+
+        lostNodes.forEach(node -> node.bootstrapDevice(false));
+        lostNodes.forEach(SimulatedNode::release);
+        script.runForMillis(10_000);
     }
 
     private static void assertFoundingIsRefused(FaultScript script, int jurisdiction) {

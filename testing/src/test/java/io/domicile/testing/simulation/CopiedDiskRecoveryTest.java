@@ -1,13 +1,17 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.RegionRecoveryTest.startErasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The original of a copy has the same disk id, and still holds the records. */
 class CopiedDiskRecoveryTest {
@@ -34,6 +38,26 @@ class CopiedDiskRecoveryTest {
                 node.getDevice().hasLiveOriginal = false;
             }
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a recovery lists the original of a copy", withExceptions = KnownBugException.class)
+    void erasureWaitsForOriginalOfSingleCopy() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            node.holdDown(true);
+            node.getDevice().hasLiveOriginal = true;
+            node.markUntrusted();
+            node.release();
+            script.waitUntilSettled();
+
+            int attempt = startErasure(script, EU);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            MoveState state = script.getMove(EU, attempt).getState();
+            assertThat(state).isIn(MoveState.MOVE_STATE_ERASING, MoveState.MOVE_STATE_DONE);
+            checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_ERASING));
         });
     }
 

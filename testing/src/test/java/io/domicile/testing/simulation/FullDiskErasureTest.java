@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
-    private static final int CUSTOMER_COUNT = 100;
+    static final int CUSTOMER_COUNT = 100;
 
     @Test
     void readsContinueAfterManyErasures() {
@@ -163,13 +163,13 @@ class FullDiskErasureTest {
         assertThat(script.listGroups(node)).anyMatch(GroupStatus::hasLeaderRegion);
     }
 
-    private static CompletableFuture<Response> startErasure(FaultScript script, Customer customer) {
+    static CompletableFuture<Response> startErasure(FaultScript script, Customer customer) {
         return script.startUnrecordedCall(customer.createRequest()
                 .setStartMove(StartMove.getDefaultInstance())
                 .build());
     }
 
-    private static void eraseCustomersOnFullDisks(FaultScript script) {
+    static void eraseCustomersOnFullDisks(FaultScript script) {
         eraseCustomersOnFullDisks(script, script.cluster.listNodes(EU));
     }
 

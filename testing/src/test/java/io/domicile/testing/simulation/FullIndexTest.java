@@ -1,35 +1,52 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.testing.KnownBugException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullIndexTest {
     @Test
     void refusesOnlyNewCustomersUntilMemoryIsRaised() {
         FaultScript.runWithoutCustomer(script -> {
-            restartNodes(script, 0);
+            restartNodes(script, EU, 0);
 
             Failure refusal = script.call(EU, script.createCustomer(0)).getFailure();
 
             assertThat(refusal.getCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
             assertThat(refusal.getDetail()).contains("customer index", "memory_mib");
 
-            restartNodes(script, 1 << 20);
+            restartNodes(script, EU, 1 << 20);
             assertThat(script.call(EU, script.createCustomer(0)).hasPlacement()).isTrue();
 
-            restartNodes(script, 1);
+            restartNodes(script, EU, 1);
             script.write(EU, "key", "new");
         });
     }
 
-    private static void restartNodes(FaultScript script, long nativeBytes) {
+    @Test
+    @ExpectedToFail(value = "Only a creation checks the bound of the index", withExceptions = KnownBugException.class)
+    void admitsNoArrival() {
+        FaultScript.run(script -> {
+            restartNodes(script, US, 0);
+
+            script.startMove(EU, US);
+            script.runForMillis(20_000);
+
+            int owner = script.cluster.monitor.getTracker(script.customer).getOwner();
+            KnownBugException.throwIf(owner == US, "the customer has arrived in a full index");
+        });
+    }
+
+    private static void restartNodes(FaultScript script, int jurisdiction, long nativeBytes) {
         for (int region = 0; region < Topology.REGION_COUNT; region++) {
-            SimulatedNode node = script.getNode(EU, region);
+            SimulatedNode node = script.getNode(jurisdiction, region);
             node.storeNativeBytes = nativeBytes;
             node.holdDown(false);
             node.release();

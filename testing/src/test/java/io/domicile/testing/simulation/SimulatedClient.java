@@ -124,10 +124,15 @@ final class SimulatedClient implements ClientNetwork {
     private boolean stopped;
 
     SimulatedClient(Cluster cluster, Machine machine, Topology topology, SplittableRandom random) {
+        this(cluster, machine, topology, random, ClientSettings.DEFAULT);
+    }
+
+    /** The size of the customer cache is drawn, and the other settings are {@code defaults}. */
+    SimulatedClient(
+            Cluster cluster, Machine machine, Topology topology, SplittableRandom random, ClientSettings defaults) {
         this.cluster = cluster;
         this.machine = machine;
         environment = cluster.environment;
-        ClientSettings defaults = ClientSettings.DEFAULT;
         ClientSettings settings = new ClientSettings(
                 defaults.requestTimeoutMillis(),
                 defaults.maxOutstandingRequests(),

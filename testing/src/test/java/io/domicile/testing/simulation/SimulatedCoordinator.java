@@ -34,12 +34,22 @@ final class SimulatedCoordinator {
             Machine machine,
             SplittableRandom random,
             BiConsumer<Request, Runnable> stepScheduler) {
+        this(cluster, recorder, machine, random, ClientSettings.DEFAULT, stepScheduler);
+    }
+
+    SimulatedCoordinator(
+            Cluster cluster,
+            Recorder recorder,
+            Machine machine,
+            SplittableRandom random,
+            ClientSettings settings,
+            BiConsumer<Request, Runnable> stepScheduler) {
         this.recorder = recorder;
         events = cluster.environment.events;
-        client = new SimulatedClient(cluster, machine, cluster.maps.getTopology(), random);
+        client = new SimulatedClient(cluster, machine, cluster.maps.getTopology(), random, settings);
         coordinator = new TransactionCoordinator<>(
                 Scenario.JURISDICTIONS.get(machine.jurisdiction),
-                ClientSettings.DEFAULT,
+                settings,
                 machine.clock,
                 events::scheduleNanos,
                 random.nextLong(),

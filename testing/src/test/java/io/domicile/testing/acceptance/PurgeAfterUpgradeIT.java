@@ -1,0 +1,53 @@
+package io.domicile.testing.acceptance;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.testing.KnownBugException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A purge erases the values in results that release 0.3.0 has stored. */
+class PurgeAfterUpgradeIT {
+    @RegisterExtension
+    private static final ClusterExtension CLUSTER = new ClusterExtension().setCommandLine(Release.FOURTH::runCommand);
+
+    private static final String CARD_NUMBER = "4929123456781234";
+
+    private final Curl curl = new Curl(CLUSTER, "eu-1", "admin");
+
+    @Test
+    @ExpectedToFail(
+            value = "A purge takes a number in such a result for the sum of an add",
+            withExceptions = KnownBugException.class)
+    void erasesDeletedNumberFromStoredResult() {
+        curl.createCustomer("eu:ada");
+        curl.putRecord("eu:ada", "card", CARD_NUMBER);
+        assertThat(sendOrder().requireStatus(200).body()).contains(CARD_NUMBER);
+        List.of("eu", "us", "br").forEach(jurisdiction -> CLUSTER.runLocal("kill", jurisdiction));
+        CLUSTER.setCommandLine(CommandResult::runInProcess).startAllNodes();
+        CLUSTER.runUntilSuccess("upgrade finalize");
+
+        curl.sendRequest("DELETE", "eu:ada/records/card").requireStatus(204);
+        CLUSTER.runUntilSuccess("customer purge eu:ada --yes --wait");
+
+        String replay = sendOrder().body();
+        checkPromise(() -> assertThat(replay).doesNotContain(CARD_NUMBER));
+    }
+
+    /** The answer {@code outcome_unknown} is retryable, but final for a result whose values a purge has erased. */
+    private Curl.Response sendOrder() {
+        String body = """
+                {"operations": [{"op": "put", "key": "order", "value": "1"}, {"op": "get", "key": "card"}]}""";
+        AtomicReference<Curl.Response> response = new AtomicReference<>();
+        ClusterExtension.waitUntil("the order gets a final answer", () -> {
+            response.set(
+                    curl.sendOnce("POST", "eu:ada/transactions", "--header", "Idempotency-Key: order", "--data", body));
+            return !response.get().isRetryable() || response.get().body().contains("a purge has erased");
+        });
+        return response.get();
+    }
+}

@@ -1,0 +1,34 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Damage to the customer who decides a transaction does not make the other parties unavailable. */
+class DamagedDeciderTest {
+    @Test
+    @ExpectedToFail(value = "The decision is only among the damaged records", withExceptions = KnownBugException.class)
+    void releasesOtherPartOfCommittedTransaction() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            transfers.payUntil(TransferScript.RESOLVE, "payment");
+            transfers.coordinator.kill();
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                SimulatedShard shard = node.findShard(0);
+                shard.execute(() -> shard.store.markCustomerDamaged(transfers.payee.digest()));
+            }
+            script.runForMillis(30_000);
+
+            Response read = ExpirySteps.sendRequest(
+                    script, TransferScript.createRead(transfers.payer).build());
+
+            KnownBugException.throwIf(
+                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
+            assertThat(read).matches(Response::hasTransaction);
+        });
+    }
+}

@@ -1,0 +1,91 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.KnownBugException.checkPromise;
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Work that frees a lock or space continues on full disks. */
+class FullDiskCleanupTest {
+    private static final int OBSERVATION_MILLIS = 30_000;
+
+    @Test
+    @ExpectedToFail(value = "A resolve is admitted only while erasures are", withExceptions = KnownBugException.class)
+    void releasesLockOfDeadCoordinator() {
+        FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            // The erasure of the last neighbor is refused.
+            Customer payer = script.neighbors.getLast();
+            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
+            abandonPayment(script, payer);
+            FullDiskErasureTest.eraseCustomersOnFullDisks(script);
+            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+
+            Response read = ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET));
+
+            KnownBugException.throwIf(
+                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
+            assertThat(read).matches(Response::hasTransaction);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The sweeper needs as much space as a put", withExceptions = KnownBugException.class)
+    void deletesExpiredRecord() {
+        FaultScript.run(script -> {
+            ExpirySteps.putRecord(script, "token", "v".repeat(200_000), 10);
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.waitUntil(() -> !script.getHealth().acceptsWrites());
+            assertThat(script.sumCounters(EU, "records_expired")).isZero();
+
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            long expiredCount = script.sumCounters(EU, "records_expired");
+            checkPromise(() -> assertThat(expiredCount).as("records_expired").isOne());
+        });
+    }
+
+    /** The coordinator dies once the payer's part is prepared. Its call is not in the checked history. */
+    private static void abandonPayment(FaultScript script, Customer payer) {
+        Cluster cluster = script.cluster;
+        AtomicBoolean isPrepared = new AtomicBoolean();
+        SimulatedCoordinator coordinator = new SimulatedCoordinator(
+                cluster,
+                new Recorder(cluster.environment),
+                cluster.listClients(EU).getLast().machine,
+                cluster.environment.createRandom("coordinator"),
+                (request, sender) -> {
+                    if (TransferScript.DECIDE.test(request)) {
+                        isPrepared.set(true);
+                    } else {
+                        sender.run();
+                    }
+                });
+        List<Customer> parties = List.of(payer, script.customer);
+        coordinator.transactAcross(
+                parties,
+                parties.stream()
+                        .map(party -> createRequest(party, OperationType.OPERATION_TYPE_PUT))
+                        .toList(),
+                _ -> {});
+        script.waitUntil(isPrepared::get);
+        coordinator.kill();
+    }
+
+    private static Request createRequest(Customer customer, OperationType type) {
+        Request.Builder request = customer.createRequest();
+        request.getTransactionBuilder().addOperationsBuilder().setType(type).setKey(ByteString.copyFromUtf8("balance"));
+        return request.build();
+    }
+}
