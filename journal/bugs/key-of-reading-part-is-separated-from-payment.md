@@ -10,7 +10,7 @@ if one other part wrote. `backup restore` sent nothing for a customer with equal
 
 **Fix.** The resolve of a stored result raises the customer's version and marks its change as a committed part. The result's record has that version, by which
 restores judge it; the response still has the version that the part has read. The backup indexes such changes, and restores without operations. Every part
-of a keyed transaction that writes leaves a link. `backup restore` records itself whenever the customer has a later version; an exact repeat changes nothing.
+of a keyed transaction that writes leaves a link, from level 2 on. `backup restore` records itself whenever the customer has a later version; an exact repeat changes nothing.
 
 A result from before level 2 lacks `has_own_version`. Where a restore or a seed cannot place it, its repeat gets `outcome_unknown`. For a seed, those are the
 results of the minute after the cut; one whose resolve an outage has delayed for longer is missed.

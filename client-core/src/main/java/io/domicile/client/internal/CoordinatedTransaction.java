@@ -43,10 +43,22 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatedTransaction<T> {
     private static final int BACKOFF_FACTOR = 8;
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final Failure MISSING_MARKER = Requests.createFailure(
+            FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer has no marker of the transaction");
+    private static final Failure POSSIBLY_UNDONE = TransactionParts.addPartIndex(
+            Requests.createFailure(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                    "the transaction of this idempotency key has run, and a restore may have undone some of its writes;"
+                            + " check the records"),
+            0);
 
     /** {@code partTime} is 0 after a failure, and after the replay of an idempotency key. */
     private record Reply<T>(
-            T result, long partTime, @Nullable Failure failure) {}
+            T result,
+            long partTime,
+            boolean needsLinks,
+            boolean isReadUndone,
+            @Nullable Failure failure) {}
 
     private final TransactionCoordinator<T> coordinator;
     private final TransactionParts transaction;
@@ -125,10 +137,11 @@ final class CoordinatedTransaction<T> {
     }
 
     private void prepareInParallel(int firstIndex, Prepare prepare, List<Reply<T>> replies) {
+        boolean needsLinks = firstIndex > 0 && replies.get(0).needsLinks();
         AtomicInteger remainingCount = new AtomicInteger(deciderIndex - firstIndex);
         for (int index = firstIndex; index < deciderIndex; index++) {
             int partIndex = index;
-            sendPart(index, TransactionPart.newBuilder().setPrepare(prepare), reply -> {
+            sendPart(index, TransactionPart.newBuilder().setPrepare(prepare).setNeedsLinks(needsLinks), reply -> {
                 replies.set(partIndex, reply);
                 if (remainingCount.decrementAndGet() == 0) {
                     finishPreparation(replies);
@@ -146,7 +159,7 @@ final class CoordinatedTransaction<T> {
         abortParts(replies);
         Reply<T> reply = replies.get(failedIndex);
         if (reply.failure() == null) {
-            listener.accept(new Outcome<>(List.of(reply.result()), null));
+            reportReplay(reply);
         } else {
             handleFailure(failedIndex, reply);
         }
@@ -179,7 +192,8 @@ final class CoordinatedTransaction<T> {
             results.add(prepared.get(index).result());
         }
         permit.startDecide();
-        sendPart(deciderIndex, TransactionPart.newBuilder().setDecide(decide), reply -> {
+        boolean needsLinks = prepared.get(0).needsLinks();
+        sendPart(deciderIndex, TransactionPart.newBuilder().setDecide(decide).setNeedsLinks(needsLinks), reply -> {
             permit.finishDecide();
             Failure failure = reply.failure();
             if (failure == null) {
@@ -247,11 +261,43 @@ final class CoordinatedTransaction<T> {
     private void consultKey(Failure failure) {
         sendPart(0, TransactionPart.newBuilder().setFailure(failure), reply -> {
             if (reply.failure() == null) {
-                listener.accept(new Outcome<>(List.of(reply.result()), null));
+                reportReplay(reply);
             } else {
                 reportFailure(reply, reply.failure());
             }
         });
+    }
+
+    private void reportReplay(Reply<T> replay) {
+        if (replay.isReadUndone()) {
+            consultMarkers(replay, 1, new ArrayList<>());
+        } else {
+            listener.accept(new Outcome<>(List.of(replay.result()), null));
+        }
+    }
+
+    /**
+     * Asks each writing part from {@code index} on whether a restore has undone it. The outcome is known only if all agree.
+     *
+     * @param answers those of the writing parts before {@code index}
+     */
+    private void consultMarkers(Reply<T> replay, int index, List<Reply<T>> answers) {
+        if (index <= deciderIndex && transaction.parts.get(index).hasMutation()) {
+            sendPart(index, TransactionPart.newBuilder().setFailure(MISSING_MARKER), answer -> {
+                answers.add(answer);
+                consultMarkers(replay, index + 1, answers);
+            });
+        } else if (index <= deciderIndex) {
+            consultMarkers(replay, index + 1, answers);
+        } else if (answers.stream().allMatch(answer -> answer.failure() == null)) {
+            listener.accept(new Outcome<>(List.of(replay.result()), null));
+        } else {
+            boolean isUndone = answers.stream()
+                    .map(Reply::failure)
+                    .allMatch(failure -> failure != null && failure.getWriteUndone());
+            Reply<T> first = answers.get(0);
+            reportFailure(first, isUndone ? Objects.requireNonNull(first.failure()) : POSSIBLY_UNDONE);
+        }
     }
 
     private void retryAfterConflict(int index, Reply<T> reply, Failure failure) {
@@ -379,6 +425,8 @@ final class CoordinatedTransaction<T> {
         return new Reply<>(
                 coordinator.decoder.apply(call, response),
                 response.getPartTime(),
+                response.needsLinks(),
+                response.isReadUndone(),
                 response.hasFailure() ? TransactionParts.addPartIndex(response.getFailure(), index) : null);
     }
 

@@ -39,6 +39,8 @@ public final class ResponseView {
     private int home;
     private long clockReading;
     private long partTime;
+    private boolean needsLinks;
+    private boolean isReadUndone;
     private int incarnation;
     private int resultNumber;
     private long version;
@@ -77,6 +79,8 @@ public final class ResponseView {
         home = 0;
         clockReading = 0;
         partTime = 0;
+        needsLinks = false;
+        isReadUndone = false;
         incarnation = 0;
         resultNumber = 0;
         version = 0;
@@ -128,6 +132,14 @@ public final class ResponseView {
 
     long getPartTime() {
         return partTime;
+    }
+
+    boolean needsLinks() {
+        return needsLinks;
+    }
+
+    boolean isReadUndone() {
+        return isReadUndone;
     }
 
     int getIncarnation() {
@@ -186,6 +198,8 @@ public final class ResponseView {
             case (Response.HOME_FIELD_NUMBER << 3) | VARINT -> home = (int) reader.readVarint();
             case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
+            case (Response.NEEDS_LINKS_FIELD_NUMBER << 3) | VARINT -> needsLinks = reader.readVarint() != 0;
+            case (Response.IS_READ_UNDONE_FIELD_NUMBER << 3) | VARINT -> isReadUndone = reader.readVarint() != 0;
             case (Response.INCARNATION_FIELD_NUMBER << 3) | VARINT -> incarnation = (int) reader.readVarint();
             default -> {
                 int fieldNumber = WireFormat.getTagFieldNumber(tag);

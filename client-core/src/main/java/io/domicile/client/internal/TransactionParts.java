@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The encoded parts of a transaction across customers. Immutable. */
 public final class TransactionParts {
     /** {@code request} is an encoded {@link Request} with a transaction. */
-    record Part(Digest digest, ByteString issuer, Slice request) {}
+    record Part(Digest digest, ByteString issuer, Slice request, boolean hasMutation) {}
 
     final List<Part> parts = new ArrayList<>();
     final int writingPartCount;
@@ -43,7 +43,7 @@ public final class TransactionParts {
             Digest digest = new Digest(view.getDigestHigh(), view.getDigestLow());
             failure = validatePart(view, digest);
             failure = failure == null ? null : addPartIndex(failure, index);
-            parts.add(new Part(digest, view.getIssuer().toByteString(), requests.get(index)));
+            parts.add(new Part(digest, view.getIssuer().toByteString(), requests.get(index), view.hasMutation()));
             writingCount += view.hasMutation() ? 1 : 0;
             idempotencyKey = index == 0 ? view.getIdempotencyKey().toByteString() : idempotencyKey;
             if (!idempotencyKey.isEmpty()) {

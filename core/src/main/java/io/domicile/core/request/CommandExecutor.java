@@ -90,7 +90,7 @@ public final class CommandExecutor {
                 store,
                 deduplicator,
                 placements,
-                new PartExecutor(counters, incarnations),
+                new PartExecutor(localShard, counters, incarnations),
                 responses);
         controls = new ControlExecutor(counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);

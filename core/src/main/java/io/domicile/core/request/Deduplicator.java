@@ -130,7 +130,13 @@ final class Deduplicator {
             if (refusal != null) {
                 // The answer rests on the restores.
                 customer.readLatestRecord(restoresKey, record);
-                return refusal;
+                if (request.hasMutation() || !refusal.getFailure().getWriteUndone()) {
+                    return refusal;
+                }
+                // The writes belong to other customers. Only a client that sends markers can ask those.
+                return request.getPart().getMarker().isEmpty()
+                        ? Failures.createPossiblyUndone()
+                        : answer.setIsReadUndone(true);
             }
             readKeyedResult(customer::readLatestRecord, idempotencyKey, false);
         }

@@ -24,7 +24,7 @@ final class ChangeEncoder {
     /**
      * Adds the last mutation of a committed part, and marks the change if it {@code isWrite}.
      *
-     * @param isKeyed the first part has an idempotency key, which a recovery must not separate from the part that writes
+     * @param needsLinks see {@link PartExecutor#needsLinks}
      */
     void finishCommittedPart(
             ProtoWriter change,
@@ -32,8 +32,8 @@ final class ChangeEncoder {
             CommittedPart part,
             List<Long> counterpartDigests,
             boolean isWrite,
-            boolean isKeyed) {
-        if (part.getPartCount() > 1 || isKeyed) {
+            boolean needsLinks) {
+        if (part.getPartCount() > 1 || needsLinks) {
             writeLink(change, header, part, counterpartDigests);
         }
         if (isWrite) {

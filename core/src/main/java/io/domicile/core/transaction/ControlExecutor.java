@@ -174,7 +174,6 @@ public final class ControlExecutor {
     private void applyIntent(OwnedCustomer customer, Intent intent, long decisionTime) {
         long version = record.getVersion();
         long nextVersion = header.getVersion() + 1;
-        boolean isKeyed = false;
         for (RecordView mutation = intentCursor.readFirstMutation(record.getValue());
                 mutation != null;
                 mutation = intentCursor.readNextMutation()) {
@@ -188,7 +187,6 @@ public final class ControlExecutor {
             if (!SystemKeys.isSystemKey(mutation.getKey()) || ResultKeys.isKeyedResult(mutation.getKey())) {
                 header.setVersion(nextVersion);
             }
-            isKeyed |= ResultKeys.isMarker(mutation.getKey());
         }
         // If a recovery has raised the header's version, a delta would miss the mutations. None spans version 0.
         record.getKey().wrap(intentKey);
@@ -206,7 +204,7 @@ public final class ControlExecutor {
                 part,
                 listCounterparts(customer, intent),
                 header.getVersion() == nextVersion,
-                isKeyed);
+                intent.getNeedsLinks());
     }
 
     /** Returns the halves of the digests of the decider and of the other participants. */

@@ -4,6 +4,8 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
@@ -27,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Conflicts use wait-die. A transaction that may hold a lock waits only for younger ones, so no cycle forms.
  */
 public final class PartExecutor {
+    private final LocalShard localShard;
     private final Counters counters;
     private final Incarnations incarnations;
     private final ChangeEncoder encoder = new ChangeEncoder();
     private final ProtoWriter intentWriter = new ProtoWriter();
     private final Slice intentKey = Slice.copyOf(TransactionKeys.INTENT);
 
-    public PartExecutor(Counters counters, Incarnations incarnations) {
+    public PartExecutor(LocalShard localShard, Counters counters, Incarnations incarnations) {
+        this.localShard = localShard;
         this.counters = counters;
         this.incarnations = incarnations;
     }
@@ -72,6 +76,19 @@ public final class PartExecutor {
         return null;
     }
 
+    /**
+     * Returns whether all parts leave a link although only one writes, so that a recovery cannot separate that one from the
+     * idempotency key. A missing link means a lost part, and release 0.4.0 writes none. So the leader of the first part decides
+     * for all parts.
+     */
+    public boolean needsLinks(TransactionPart part) {
+        return part.getFingerprint().isEmpty()
+                ? part.getNeedsLinks()
+                : part.getPartCount() == 1
+                        && !part.getMarker().isEmpty()
+                        && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
+    }
+
     /** Edits the {@code header} of the change of a part whose evaluation has succeeded with {@code version}. */
     public void updateHeader(OwnedCustomer customer, TransactionPart part, long version, HeaderView header) {
         Work.Builder work = Works.getWork(header).toBuilder();
@@ -91,6 +108,7 @@ public final class PartExecutor {
                     .addAllParticipantDigests(prepare.getParticipantDigestsList())
                     .setPrepareTime(header.getCommitTime())
                     .setPartCount(part.getPartCount())
+                    .setNeedsLinks(needsLinks(part))
                     .setDueTime(medianTime + TimeUnit.MILLISECONDS.toMicros(prepare.getTimeoutMillis())));
         }
         Works.setWork(header, work, medianTime);
@@ -123,13 +141,7 @@ public final class PartExecutor {
                 .setPartCount(part.getPartCount())
                 .setDecisionTime(header.getCommitTime())
                 .build();
-        encoder.finishCommittedPart(
-                change,
-                header,
-                committed,
-                participantDigests,
-                isWrite,
-                !part.getMarker().isEmpty());
+        encoder.finishCommittedPart(change, header, committed, participantDigests, isWrite, needsLinks(part));
     }
 
     private static boolean isOlder(TransactionId id, TransactionId otherId) {

@@ -11,10 +11,12 @@ import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.TransactionResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,8 @@ class RestoredKeyTest {
             assertThat(readGuardian(time).getLaterWriteCount()).isOne();
 
             restoreGuardian(time);
+            restoreCustomer(transfers.payer, time);
+            restoreCustomer(transfers.payee, time);
             assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUndone);
 
             long version = transfers.getHeader(guardian).getVersion();
@@ -74,6 +78,51 @@ class RestoredKeyTest {
 
             restoreGuardian(timeAfterPayment);
             assertThat(pay("undone", 10)).matches(RestoredKeyTest::isReplay);
+        });
+    }
+
+    @Test
+    void judgesPaymentByItsWritingPartsAfterRestoreOfReadingPart() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            long time = awaitRestorePoint();
+            TransactionResult firstResult = pay("pay-1", 10).results().getFirst();
+            awaitRestorePoint();
+
+            restoreGuardian(time);
+            assertThat(pay("pay-1", 10)).isEqualTo(new Outcome<>(List.of(firstResult), null));
+            transfers.assertPaid(10);
+
+            restoreCustomer(transfers.payee, time);
+            assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUnknown);
+
+            restoreCustomer(transfers.payer, time);
+            assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUndone);
+        });
+    }
+
+    @Test
+    void reportsUnknownOutcomeWithoutMarkersAfterRestoreOfReadingPart() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            long time = awaitRestorePoint();
+            List<Request> keyedSteps = new ArrayList<>();
+            transfers.holdSteps(step -> {
+                if (!step.getIdempotencyKey().isEmpty()) {
+                    keyedSteps.add(step.toBuilder().clearRequestId().build());
+                }
+                return false;
+            });
+            transfers.coordinator.omitsMarkers = true;
+            pay("pay-1", 10);
+            transfers.coordinator.omitsMarkers = false;
+            awaitRestorePoint();
+            restoreGuardian(time);
+
+            assertThat(script.await(script.startUnrecordedCall(keyedSteps.getFirst()))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUnknown);
+            transfers.assertPaid(10);
         });
     }
 
@@ -151,11 +200,16 @@ class RestoredKeyTest {
 
     /** The guardian's records are the same at all times. */
     private void restoreGuardian(long time) {
+        restoreCustomer(guardian, time);
+    }
+
+    /** Undoes the versions after {@code time}, and changes no record. */
+    private void restoreCustomer(Customer customer, long time) {
         RestoreRecords.Builder restore = RestoreRecords.newBuilder()
-                .setCustomerId(guardian.id())
-                .setRestoredVersion(readGuardian(time).getVersion())
-                .setExpectedVersion(transfers.getHeader(guardian).getVersion());
-        assertThat(script.await(script.startUnrecordedCall(guardian.createRequest()
+                .setCustomerId(customer.id())
+                .setRestoredVersion(agent.readCustomer(customer.digest(), time).getVersion())
+                .setExpectedVersion(transfers.getHeader(customer).getVersion());
+        assertThat(script.await(script.startUnrecordedCall(customer.createRequest()
                                 .setRestoreRecords(restore)
                                 .build()))
                         .getFailure()

@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.Call;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.TransactionCoordinator;
@@ -12,6 +13,7 @@ import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionResult;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,6 +22,9 @@ import java.util.function.Consumer;
 
 /** A process with a production transaction coordinator and a client of its own. It can stall before any step, or die. */
 final class SimulatedCoordinator {
+    /** New transactions have no marker, so a successful one stores what that of a client of release 0.4.0 does. */
+    boolean omitsMarkers;
+
     private final SimulatedClient client;
     private final Recorder recorder;
     private final EventQueue events;
@@ -71,13 +76,22 @@ final class SimulatedCoordinator {
         Consumer<Outcome<TransactionResult>> call =
                 recorder.beginParts(client.machine, customers, parts).andThen(callback);
         openCalls.add(call);
-        coordinator.startTransaction(
-                new TransactionParts(
-                        parts.stream()
-                                .map(part -> new Slice().wrap(part.toByteArray()))
-                                .toList(),
-                        digester),
-                outcome -> events.scheduleNanos(1, () -> finishCall(call, outcome)));
+        TransactionParts transaction = new TransactionParts(
+                parts.stream().map(part -> new Slice().wrap(part.toByteArray())).toList(), digester);
+        if (omitsMarkers) {
+            clearMarker(transaction);
+        }
+        coordinator.startTransaction(transaction, outcome -> events.scheduleNanos(1, () -> finishCall(call, outcome)));
+    }
+
+    private static void clearMarker(TransactionParts transaction) {
+        try {
+            Field marker = TransactionParts.class.getDeclaredField("marker");
+            marker.setAccessible(true);
+            marker.set(transaction, ByteString.EMPTY);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot set TransactionParts.marker", e);
+        }
     }
 
     private void finishCall(Consumer<Outcome<TransactionResult>> call, Outcome<TransactionResult> outcome) {

@@ -9,11 +9,13 @@ import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionResult;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repeat of a transaction across customers with its idempotency key. */
 class TransactionKeyTest {
@@ -30,6 +32,21 @@ class TransactionKeyTest {
             assertMismatch(transfers.transact("\"pay-1\"", parts.reversed()));
             assertThat(transfers.transact("pay-1", parts).results()).hasSize(1);
             transfers.assertPaid(amount);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A client of release 0.4.0 stores no markers", withExceptions = KnownBugException.class)
+    void refusesReorderedRepeatOfPaymentFromPreviousRelease() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
+            transfers.coordinator.omitsMarkers = true;
+            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+            transfers.coordinator.omitsMarkers = false;
+
+            transfers.transact("pay-1", parts.reversed());
+
+            KnownBugException.checkPromise(() -> transfers.assertPaid(10));
         });
     }
 

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionAuditor.PartialTransaction;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Decide;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionPart;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +70,54 @@ class TransactionRecoveryTest {
             assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
                     .map(PartialTransaction::missingCustomers)
                     .containsExactly(List.of((lostHome == PAYEE_HOME ? transfers.payee : transfers.payer).digest()));
+        });
+    }
+
+    /**
+     * A leader of release 0.4.0 ignores the marker, so it leaves no link for a transaction with one writing part. The edit gives
+     * that behavior to every decider.
+     */
+    @Test
+    void findsNoPartialTransactionFromRollingUpgrade(@TempDir Path workDirectory) throws Throwable {
+        PlantedBug.Edit edit = new PlantedBug.Edit(
+                "core.transaction.PartExecutor",
+                "encoder.finishCommittedPart(",
+                "if (part.getPartCount() > 1) encoder.finishCommittedPart(");
+
+        MutatedProduct.loadTestMethod(TransactionRecoveryTest.class, "recoverAtPreviousLevel", workDirectory, edit)
+                .call();
+    }
+
+    private void recoverAtPreviousLevel() {
+        Topology topology =
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, FeatureSet.RELEASE_0_5_LEVEL - 1);
+        TransferScript.run(topology, ShardSettings.DEFAULT, transfers -> {
+            List<Request.Builder> parts =
+                    List.of(TransferScript.createAdd(transfers.payer, -10), TransferScript.createRead(transfers.payee));
+            assertThat(transfers.transact("debit", parts).failure()).isNull();
+            transfers.script.runForMillis(300);
+            recoverFromSurvivor(transfers.script);
+
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .isEmpty();
+            assertThat(transfers.readBalance(transfers.payer)).isEqualTo(90);
+        });
+    }
+
+    /** Every part needs a link, also one between the first part and the decider. */
+    @Test
+    void findsNoPartialTransactionIfAllPartsOfKeyedWriteSurvive() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(
+                    TransferScript.createRead(transfers.script.neighbors.getFirst()),
+                    TransferScript.createAdd(transfers.payer, -10),
+                    TransferScript.createRead(transfers.payee));
+            assertThat(transfers.transact("debit", parts).failure()).isNull();
+            transfers.script.runForMillis(300);
+            recoverFromSurvivor(transfers.script);
+
+            assertThat(SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU))
+                    .isEmpty();
         });
     }
 
