@@ -109,7 +109,7 @@ final class CustomerUpdate {
             // An erasure has removed the earlier pages.
             return;
         }
-        addVersions(page);
+        addVersions(omitLaterRecords(page));
         if (page.getLast()) {
             BackupChain chain = list.removeLast();
             list.add(chain.toBuilder()
@@ -119,6 +119,21 @@ final class CustomerUpdate {
                     .build());
             header = header.withOpenChain(true);
         }
+    }
+
+    /**
+     * A snapshot has the present system records. Its time can be inside the previous chain, whose states must not get the
+     * idempotency keys of later writes. The changes supply those.
+     */
+    private ChangeEvent omitLaterRecords(ChangeEvent page) {
+        long presentVersion = header.source().getVersion();
+        return page.toBuilder()
+                .clearMutations()
+                .addAllMutations(page.getMutationsList().stream()
+                        .filter(record ->
+                                record.getVersion() <= page.getVersion() || record.getVersion() > presentVersion)
+                        .toList())
+                .build();
     }
 
     /** A later chain is from before a crash, and the feed will send its successor. One of the same time is continued. */

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.backup.BackupStates;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
@@ -301,6 +302,47 @@ class BackupHistoryTest {
             awaitNewRestorePoint(script, agent);
             assertThat(agent.createReport().getUnprovenTime()).isEqualTo(unprovenTime);
         });
+    }
+
+    @Test
+    void renewalGivesNoEarlierStateTheKeyOfALaterPayment() {
+        runWithoutChecker((script, agent) -> {
+            script.initializeCustomer();
+            awaitNewRestorePoint(script, agent);
+            agent.stop(false);
+            script.write(EU, "key", "new");
+            long writeTime = script.cluster
+                    .monitor
+                    .getTracker(script.customer)
+                    .getStoredHeader(EU)
+                    .getCommitTime();
+            script.runForMillis(2_000);
+            agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
+            agent.holdsPagesWithEvents = true;
+            agent.start();
+            script.waitUntil(() -> !agent.heldPages.isEmpty());
+            script.call(
+                    EU,
+                    new KeyedRequests(Markers.createContentsMarker(0), () -> 0)
+                            .addKey(script.createPut("payment", "made")));
+            script.runForMillis(100);
+
+            releasePages(agent);
+            script.waitUntil(() -> agent.createReport().getUnprovenTime()
+                    < agent.createReport().getRestorePoint());
+            awaitNewRestorePoint(script, agent);
+
+            assertThat(countIdempotencyKeys(agent.readCustomer(script.customer.digest(), writeTime)))
+                    .isZero();
+            assertThat(countIdempotencyKeys(readNewest(script, agent))).isOne();
+        });
+    }
+
+    private static long countIdempotencyKeys(BackupCustomer customer) {
+        assertThat(customer.getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_EXACT);
+        return customer.getRecordsList().stream()
+                .filter(record -> record.getKey().startsWith(SystemKeys.FIRST_RESULT))
+                .count();
     }
 
     private static void clearCheckedTimes(RecordStore store) {
