@@ -7,7 +7,8 @@ and gave all records to the removed nodes' certificates for good.
 
 **Cause.** The agent judged callers by its stored map. In the second case the nodes refused its own certificate, so it never got a newer one.
 
-**Fix.** `AgentAuthorizer` asks the nodes for their map, and serves users only once one has answered. While none answers, it serves the nodes of the stored map,
+**Fix.** `AgentAuthorizer` asks the nodes for their map, and serves users only once two regions have answered. The first version trusted one node, and a model that
+tested it showed that an agent and a node which return together admit the user. Until then, it serves the nodes of the stored map,
 because `backup seed` runs then. If the nodes refuse its certificate, it serves nobody; that also covers an agent that 0.4.0 has cut off.
 `region replace` is refused while the region has an active agent. Keeping that agent's certificate valid was rejected: the lost region's keys may be in other hands.
 

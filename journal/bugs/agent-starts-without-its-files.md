@@ -11,7 +11,10 @@
 **Fix.** `RepositoryCheck` reads the manifests before any store is opened. `first-start.json` records that the stores exist, and the label's inode number and birth time.
 It is a file of its own, because 0.4.0 refuses a label with another field. It is outside `data`, which an interrupted move splits.
 
-**Cost.** After a move, the operator must destroy the old volume and delete that file; no receipt records this. A store or a move that is missed at the first start of
+A model that tested this found two gaps. Without that file, as after an upgrade, one missing store counted as new; now a segment in any store requires all. A segment of full
+size with a zeroed footer left the marker `damaged` behind; a refused start now removes the marker that it has created.
+
+**Cost.** After a move, the operator must destroy the old volume and delete that file; no receipt records this. A move, or the absence of all stores, that is missed at the first start of
 this version stays unnoticed, as does one where the agent cannot write to its own directory.
 
-**Test.** `BackupStartIT.refusesToStartWithoutAStore`, both `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.
+**Test.** `BackupStartIT.refusesToStartWithoutAStore`, `refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded`, the `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.

@@ -12,23 +12,29 @@ import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until a node has sent its map.
- * While no node answers, the stored map's nodes are served, since {@code backup seed} runs then. Thread-safe.
+ * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until nodes of two regions have
+ * sent theirs. Until then, the stored map's nodes are served, since {@code backup seed} runs then. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A survey never fails, and the schedule ends with the process.
 final class AgentAuthorizer {
     private static final long SURVEY_INTERVAL_SECONDS = 10;
 
+    /** One region can have been down during a revocation. */
+    private static final int CONFIRMING_REGION_COUNT = 2;
+
     private enum MapState {
         UNKNOWN,
-        /** No node has answered since the start. */
+        /** Too few regions have answered since the start. */
         STORED,
         CONFIRMED,
         /** The nodes refuse the agent's certificate, so it learns of no further revocation. */
@@ -38,6 +44,7 @@ final class AgentAuthorizer {
     private final TlsContexts tls;
     private final DomicileClient client;
     private final EventLoop loop = EventLoops.createGroup("backup-survey", 1).next();
+    private final Set<String> answeredRegions = new HashSet<>();
     private volatile MapState mapState = MapState.UNKNOWN;
     private volatile @Nullable Topology receivedTopology;
     private CompletableFuture<Void> survey = CompletableFuture.completedFuture(null);
@@ -84,7 +91,8 @@ final class AgentAuthorizer {
                     "the nodes refuse its certificate, which was revoked or is of a replaced region; add another agent, and remove this one");
         } else if (!isMapSufficient(caller)) {
             throw new DomicileException(
-                    ErrorCode.UNAVAILABLE, "it has reached no node since its start, so it may lack revocations");
+                    ErrorCode.UNAVAILABLE,
+                    "it has reached fewer than two regions since its start, so it may lack revocations");
         } else if (caller.role() == Role.NODE
                 && topology.findNode(caller.name()).isEmpty()) {
             throw new DomicileException(
@@ -93,7 +101,7 @@ final class AgentAuthorizer {
         }
     }
 
-    /** Asks all nodes for their maps, unless that is in progress. The result completes at the first map, or the last failure. */
+    /** Asks all nodes for their maps, unless that is in progress. The result completes once the map is confirmed, or at the last answer. */
     private synchronized CompletableFuture<Void> surveyNodes() {
         if (survey.isDone()) {
             CompletableFuture<Void> result = new CompletableFuture<>();
@@ -104,29 +112,37 @@ final class AgentAuthorizer {
     }
 
     private void askNodes(CompletableFuture<Void> result) {
-        List<Future<Connector.ClusterDescription>> answers =
-                client.getTopology().findJurisdiction(client.getJurisdiction()).orElseThrow().regions().stream()
-                        .flatMap(region -> region.nodes().stream())
-                        .filter(node -> node.state() != Topology.NodeState.REMOVED)
-                        .map(node -> new Connector(tls).describeCluster(loop, node.host(), node.port()))
-                        .toList();
-        for (Future<Connector.ClusterDescription> answer : answers) {
-            answer.addListener(_ -> {
-                if (answer.isSuccess()) {
-                    client.updateTopology(answer.getNow().getTopology());
-                    receivedTopology = answer.getNow().getTopology();
+        Map<Future<Connector.ClusterDescription>, String> regionsByAnswer = new HashMap<>();
+        for (Topology.Region region : client.getTopology()
+                .findJurisdiction(client.getJurisdiction())
+                .orElseThrow()
+                .regions()) {
+            region.nodes().stream()
+                    .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                    .forEach(node -> regionsByAnswer.put(
+                            new Connector(tls).describeCluster(loop, node.host(), node.port()), region.name()));
+        }
+        Set<Future<Connector.ClusterDescription>> answers = regionsByAnswer.keySet();
+        regionsByAnswer.forEach((answer, region) -> answer.addListener(_ -> {
+            if (answer.isSuccess()) {
+                client.updateTopology(answer.getNow().getTopology());
+                receivedTopology = answer.getNow().getTopology();
+                answeredRegions.add(region);
+                if (answeredRegions.size() >= CONFIRMING_REGION_COUNT) {
                     mapState = MapState.CONFIRMED;
                     result.complete(null);
-                } else if (answers.stream().allMatch(each -> each.cause() != null)) {
-                    if (answers.stream().anyMatch(each -> isRevocation(each.cause()))) {
-                        mapState = MapState.REFUSED;
-                    } else if (mapState == MapState.UNKNOWN) {
-                        mapState = MapState.STORED;
-                    }
-                    result.complete(null);
                 }
-            });
-        }
+            }
+            if (!result.isDone() && answers.stream().allMatch(Future::isDone)) {
+                if (answers.stream().anyMatch(each -> !each.isSuccess() && isRevocation(each.cause()))) {
+                    mapState = MapState.REFUSED;
+                    answeredRegions.clear();
+                } else if (mapState == MapState.UNKNOWN) {
+                    mapState = MapState.STORED;
+                }
+                result.complete(null);
+            }
+        }));
     }
 
     /** A refusal has only a text, which every release builds in the same way. */

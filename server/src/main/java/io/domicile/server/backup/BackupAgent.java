@@ -11,10 +11,12 @@ import io.domicile.server.FatalErrors;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.metrics.Logging;
 import io.domicile.storage.directory.DataDirectory;
+import io.domicile.storage.segment.file.DamageMarker;
 import io.domicile.transport.Identity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -158,12 +160,18 @@ public final class BackupAgent {
 
     private AgentShard openShard(int index, Topology.Backup backup, DomicileClient client, RestorePoints restorePoints)
             throws IOException {
+        Path damageMarker = files.findStoreDirectory(index).resolve(DamageMarker.NAME);
+        boolean wasDamaged = Files.exists(damageMarker);
         try {
             return new AgentShard(index, files, backup, client, credentials, restorePoints, FatalErrors::haltProcess);
         } catch (BackupException e) {
+            if (!wasDamaged) {
+                // The next open finds the damage again, unless the operator has put intact files back.
+                Files.deleteIfExists(damageMarker);
+            }
             throw new IOException(
                     files.findStoreDirectory(index) + ": " + e.getMessage()
-                            + "; run 'backup add' with a new name, and 'backup remove' once this repository is destroyed",
+                            + "; put intact files back, or else run 'backup add' with a new name, and 'backup remove' once this repository is destroyed",
                     e);
         }
     }

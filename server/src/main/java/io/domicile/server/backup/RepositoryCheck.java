@@ -4,11 +4,13 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.segment.file.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,8 @@ record RepositoryCheck(AgentFiles files) {
 
     /** Throws an {@link IllegalArgumentException} for the operator, and changes nothing. */
     void requireOriginalFiles(int shardCount) throws IOException {
-        boolean hasStarted = Files.exists(files.getFirstStartFile());
+        boolean isRecorded = Files.exists(files.getFirstStartFile());
+        boolean hasStarted = isRecorded || hasSegments();
         for (int index = 0; index < shardCount; index++) {
             Path store = files.findStoreDirectory(index);
             Optional<Path> missingFile = Files.isDirectory(store)
@@ -38,7 +41,7 @@ record RepositoryCheck(AgentFiles files) {
                         + " and 'backup remove' once this repository is destroyed");
             }
         }
-        if (hasStarted
+        if (isRecorded
                 && !AgentFiles.readJson(files.getFirstStartFile(), FirstStart.class)
                         .equals(describeLabel())) {
             throw new IllegalArgumentException(files.findDataDirectory()
@@ -56,6 +59,16 @@ record RepositoryCheck(AgentFiles files) {
         } catch (IOException e) {
             // A full volume must not stop the erasures.
             LOG.warn("Cannot record the first start, so the next one cannot notice a missing store: {}", e.toString());
+        }
+    }
+
+    /** No store has a segment before all stores exist. */
+    private boolean hasSegments() throws IOException {
+        try (Stream<Path> segments = Files.find(
+                files.findDataDirectory().toRealPath(),
+                2,
+                (path, _) -> SegmentFiles.parseSlot(String.valueOf(path.getFileName())) >= 0)) {
+            return segments.findAny().isPresent();
         }
     }
 

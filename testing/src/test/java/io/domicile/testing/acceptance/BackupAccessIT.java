@@ -56,8 +56,10 @@ class BackupAccessIT {
 
         CLUSTER.runLocal("restart", "eu-backup-0");
 
-        assertThatThrownBy(() -> fetchReport("eu", revokedUser)).hasMessageContaining("has reached no node");
+        assertThatThrownBy(() -> fetchReport("eu", revokedUser)).hasMessageContaining("may lack revocations");
         fetchReport("eu", node);
+        CLUSTER.runLocal("restart", "eu-1");
+        assertThatThrownBy(() -> fetchReport("eu", getAdmin("eu-1"))).hasMessageContaining("may lack revocations");
         CLUSTER.startAllNodes();
         assertThatThrownBy(() -> fetchReport("eu", revokedUser)).hasMessageContaining("revoked");
         fetchReport("eu", getAdmin("eu-1"));

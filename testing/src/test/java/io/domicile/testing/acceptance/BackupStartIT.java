@@ -48,6 +48,27 @@ class BackupStartIT {
         assertRefusedWithout(List.of(agentDirectory.resolve("data/store-0")));
     }
 
+    /** Release 0.4.0 wrote no such record. */
+    @Test
+    void refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded() throws IOException {
+        Files.delete(agentDirectory.resolve("first-start.json"));
+        Path usedStore = findSegments().getFirst().getParent();
+
+        assertRefusedWithout(List.of(usedStore.resolveSibling(usedStore.endsWith("store-0") ? "store-1" : "store-0")));
+    }
+
+    @Test
+    void keepsItsRepositoryIfASegmentIsZeroedAtOneStart() throws IOException {
+        Path segment = findSegments().getFirst();
+        byte[] contents = Files.readAllBytes(segment);
+        Files.write(segment, new byte[contents.length]);
+
+        assertThat(CLUSTER.runCommand("local", "restart", AGENT).stderr()).contains("damaged");
+
+        Files.write(segment, contents);
+        assertAgentRestores();
+    }
+
     @Test
     void keepsItsRepositoryIfASegmentIsAbsentAtOneStart() throws IOException {
         assertRefusedWithout(findSegments());
