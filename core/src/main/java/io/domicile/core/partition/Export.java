@@ -1,9 +1,9 @@
 package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
-import io.domicile.core.expiry.ExpiredRecordException;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;

@@ -1,6 +1,6 @@
 package io.domicile.core.request;
 
-import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;

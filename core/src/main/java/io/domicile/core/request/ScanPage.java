@@ -1,7 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.expiry.ExpiredRecordException;
+import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;

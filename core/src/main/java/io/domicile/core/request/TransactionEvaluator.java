@@ -1,9 +1,9 @@
 package io.domicile.core.request;
 
 import io.domicile.core.catalog.Catalog;
+import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.customer.ExpiryContext;
 import io.domicile.core.customer.Timers;
-import io.domicile.core.expiry.ExpiredRecordException;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.OperationView;

@@ -127,6 +127,9 @@ class RequestViewFuzzTest {
             }
             Object value = getter.invoke(actual);
             Object expectedValue = expected.getClass().getMethod(name).invoke(expected);
+            if (value instanceof Long && expectedValue instanceof Integer unsigned) {
+                expectedValue = Integer.toUnsignedLong(unsigned);
+            }
             if (value instanceof Slice slice) {
                 ByteString bytes = slice.toByteString();
                 value = expectedValue instanceof String ? bytes.toStringUtf8() : bytes;

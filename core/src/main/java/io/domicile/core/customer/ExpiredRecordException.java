@@ -1,4 +1,4 @@
-package io.domicile.core.expiry;
+package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
