@@ -17,4 +17,4 @@ of 500 ms, and needs the catalog's leader. A shard of 0.4.0 reports its counter 
 
 **Limit.** Times that are already ahead stay so. While they are, crafted requests can add 1.25 s per exchange and shard.
 
-**Tests.** `ClientTimeTest`.
+**Tests.** `ClientTimeTest`. Its `seriesOfRequestsDoesNotAdvanceShardThatIsAheadOfTheClocks` shows the limit, and is expected to fail.

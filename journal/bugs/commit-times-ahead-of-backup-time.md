@@ -17,4 +17,4 @@ since one wrong clock would then make intact history unreadable. All new fields 
 in the jump's last second, or between its end and the moment at which the clocks pass the counter; the agent was absent or of 0.4.0 throughout;
 or the jurisdiction's own clocks were fast when the agent read the jump. Exact answers need a wall time in every change.
 
-**Tests.** `TimeJumpTest`.
+**Tests.** `TimeJumpTest`. Expected to fail, in `BackupCoverageTest`: the four tests named `returnsNoOldState*`.

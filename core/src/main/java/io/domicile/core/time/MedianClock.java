@@ -7,7 +7,8 @@ package io.domicile.core.time;
  * the clock follows the monotonic one.
  *
  * <p>While a region is silent, the <em>reference</em> selects one of the other two clocks: the last stable median, of this shard or else
- * of a peer. If it fits neither, the median stays between them, and deadlines have only bounds.
+ * of a peer. If it fits neither, or another reference selects the other clock, deadlines have only bounds. References conflict when a
+ * machine's monotonic clock has erred together with its wall clock.
  */
 public final class MedianClock {
     static final long SAMPLE_LIFETIME_MILLIS = 2_000;
@@ -35,10 +36,14 @@ public final class MedianClock {
     private long lowerOffsetMillis;
     private long upperOffsetMillis;
     private boolean hasMedian;
-    private boolean isRegionSilent;
 
     private long referenceOffsetMillis;
     private boolean hasReference;
+
+    /** Until these times, a peer's reference counts as selecting the slower or the faster of two clocks that disagree. */
+    private long slowerSelectionExpiryMillis = Long.MIN_VALUE;
+
+    private long fasterSelectionExpiryMillis = Long.MIN_VALUE;
 
     /** The median at {@link #stableSinceMillis}, near which it has stayed until {@link #agreementMillis}. */
     private long stableOffsetMillis;
@@ -77,14 +82,14 @@ public final class MedianClock {
         return hasMedian ? clock.getRecentMillis() + upperOffsetMillis : clock.getWallMillis();
     }
 
-    /** Returns false if only two clocks are known, they disagree, and no reference says which is right. The bounds are then far apart. */
+    /** Returns false if only two clocks are known, they disagree, and the references select neither or both. The bounds are then far apart. */
     public boolean isDecided() {
         return hasMedian && upperOffsetMillis - lowerOffsetMillis <= MAX_DISAGREEMENT_MILLIS;
     }
 
-    /** Returns the reference as a wall time if a peer may need it, because a region is silent. Otherwise returns 0. */
+    /** Returns the reference as a wall time for the peers, any of which may lack a region's samples, or 0 if there is none. */
     public long getSharedReferenceMillis() {
-        return hasReference && isRegionSilent ? clock.getRecentMillis() + referenceOffsetMillis : 0;
+        return hasReference ? clock.getRecentMillis() + referenceOffsetMillis : 0;
     }
 
     /**
@@ -110,8 +115,7 @@ public final class MedianClock {
                 maxMillis = Math.max(maxMillis, sample.offsetMillis);
             }
         }
-        isRegionSilent = liveCount < samplesByRegion.length;
-        if (!isRegionSilent) {
+        if (liveCount == samplesByRegion.length) {
             setMedian(sumMillis - minMillis - maxMillis);
             observeAgreement(nowMillis);
         } else if (liveCount > 1) {
@@ -122,26 +126,48 @@ public final class MedianClock {
     private void combineTwoClocks(long minMillis, long maxMillis, long peerReferenceMillis, long nowMillis) {
         boolean isReferenceConfirmed = hasReference && isNearEither(referenceOffsetMillis, minMillis, maxMillis);
         long thirdMillis = isReferenceConfirmed ? referenceOffsetMillis : medianOffsetMillis;
+        long peerOffsetMillis = peerReferenceMillis - nowMillis;
+        boolean isPeerReferenceConfirmed =
+                peerReferenceMillis != 0 && isNearEither(peerOffsetMillis, minMillis, maxMillis);
         // A peer's reference is as old as its sample, so it only selects a clock, and becomes the local reference only
         // by lasting.
-        if (!isReferenceConfirmed
-                && peerReferenceMillis != 0
-                && isNearEither(peerReferenceMillis - nowMillis, minMillis, maxMillis)) {
+        if (!isReferenceConfirmed && isPeerReferenceConfirmed) {
             isReferenceConfirmed = true;
-            thirdMillis = peerReferenceMillis - nowMillis;
+            thirdMillis = peerOffsetMillis;
         }
         setMedian(Math.clamp(thirdMillis, minMillis, maxMillis));
         if (isNear(minMillis, maxMillis)) {
             upperOffsetMillis = maxMillis;
-        } else if (isReferenceConfirmed) {
+            observeAgreement(nowMillis);
+            return;
+        }
+        if (isPeerReferenceConfirmed) {
+            recordPeerSelection(selectsSlowerClock(peerOffsetMillis, minMillis, maxMillis), nowMillis);
+        }
+        boolean isSlowerSelected = selectsSlowerClock(thirdMillis, minMillis, maxMillis);
+        boolean hasConflict =
+                nowMillis < (isSlowerSelected ? fasterSelectionExpiryMillis : slowerSelectionExpiryMillis);
+        if (isReferenceConfirmed && !hasConflict) {
             // The median follows the clock itself, or the drift of the monotonic clock would outdate the reference.
-            setMedian(thirdMillis - minMillis < maxMillis - thirdMillis ? minMillis : maxMillis);
+            setMedian(isSlowerSelected ? minMillis : maxMillis);
+            observeAgreement(nowMillis);
         } else {
             lowerOffsetMillis = minMillis;
             upperOffsetMillis = maxMillis;
-            return;
         }
-        observeAgreement(nowMillis);
+    }
+
+    /** A selection outlasts its heartbeat, because the next one can be from a node with another reference. */
+    private void recordPeerSelection(boolean isSlowerSelected, long nowMillis) {
+        if (isSlowerSelected) {
+            slowerSelectionExpiryMillis = nowMillis + SAMPLE_LIFETIME_MILLIS;
+        } else {
+            fasterSelectionExpiryMillis = nowMillis + SAMPLE_LIFETIME_MILLIS;
+        }
+    }
+
+    private static boolean selectsSlowerClock(long referenceMillis, long minMillis, long maxMillis) {
+        return referenceMillis - minMillis < maxMillis - referenceMillis;
     }
 
     private void setMedian(long offsetMillis) {

@@ -56,6 +56,61 @@ class MedianClockTest implements Clock {
         assertThat(addSample(1, 1, 9_000)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"-5000", "5000"})
+    void givesReferenceToRestartedPeerThatReachesNoThirdRegion(long peerErrorMillis) {
+        for (int count = 0; count < 30; count++) {
+            elapsedMillis += 100;
+            addSample(1, 1, peerErrorMillis);
+            addSample(2, 2, 0);
+        }
+        long correctMillis = getWallMillis();
+        long referenceMillis = clock.getSharedReferenceMillis();
+        localErrorMillis = peerErrorMillis;
+        MedianClock peerClock = new MedianClock(new LocalClock(this, new SplittableRandom(1)), 1, 1);
+
+        peerClock.addPeerSample(0, 0, correctMillis, referenceMillis);
+
+        assertThat(peerClock.isDecided()).isTrue();
+        assertThat(peerClock.getWallMillis()).isEqualTo(correctMillis);
+    }
+
+    /** Each node's wall and monotonic clocks have the same rate, so its reference follows its own wall clock. */
+    @ParameterizedTest
+    @CsvSource({"8", "-8"})
+    void boundsIncludeBothClocksIfTheyDriftApart(long driftMillisPerSample) {
+        long errorMillis = 0;
+        for (int count = 0; count < 500; count++) {
+            elapsedMillis += 100;
+            errorMillis += driftMillisPerSample;
+            addSampleWithReference(1, 1, errorMillis);
+        }
+
+        assertThat(clock.isDecided()).isFalse();
+        assertThat(clock.getLowerWallMillis()).isEqualTo(getWallMillis() + Math.min(0, errorMillis));
+        assertThat(clock.getUpperWallMillis()).isEqualTo(getWallMillis() + Math.max(0, errorMillis));
+    }
+
+    @Test
+    void staysUndecidedWhileReferencesOfPeersConflict() {
+        addSampleWithReference(1, 1, -9_000);
+        for (int count = 0; count < 30; count++) {
+            elapsedMillis += 100;
+            addSampleWithReference(2, 0, 0);
+            assertThat(clock.isDecided()).isFalse();
+            addSampleWithReference(1, 1, -9_000);
+            assertThat(clock.isDecided()).isFalse();
+        }
+
+        addSampleWithReference(1, 1, 0);
+        assertThat(clock.isDecided()).isTrue();
+    }
+
+    private void addSampleWithReference(int nodeId, int region, long errorMillis) {
+        long wallMillis = START_MILLIS + elapsedMillis + errorMillis;
+        clock.addPeerSample(nodeId, region, wallMillis, wallMillis);
+    }
+
     /** Returns the error of the median afterwards. */
     private long addSample(int nodeId, int region, long errorMillis) {
         clock.addPeerSample(nodeId, region, START_MILLIS + elapsedMillis + errorMillis, 0);

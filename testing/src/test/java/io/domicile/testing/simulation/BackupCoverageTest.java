@@ -163,12 +163,97 @@ class BackupCoverageTest {
             backups.getAgent(US).start();
             backups.waitForRestorePoint(US);
 
-            try {
-                checkValue(TimeJumpTest.readValues(script, backups.getAgent(US), wallTime), "new");
-            } catch (BackupException refusal) {
-                assertThat(refusal).hasMessageContaining("clocks");
-            }
+            checkValueOrRefusal(backups, US, wallTime, "new");
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The agent ignores a jump of less than 2 s", withExceptions = KnownBugException.class)
+    void returnsNoOldStateInShortJump() {
+        checkStateBeforeEndOfJump(1_700);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The agent accepts a time in the last second of a jump",
+            withExceptions = KnownBugException.class)
+    void returnsNoOldStateInLastSecondOfJump() {
+        checkStateBeforeEndOfJump(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The agent detects no jump that the jurisdiction's own clocks have caused",
+            withExceptions = KnownBugException.class)
+    void returnsNoOldStateWhileOwnClocksAreFast() {
+        BackupScript.run(backups -> {
+            long stepMillis = 20_000;
+            stepClocks(backups.script, stepMillis);
+            backups.script.write(EU, "key", "new");
+            long wallTime = backups.waitForRestorePoint(EU) - stepMillis * 1_000;
+
+            checkValueOrRefusal(backups, EU, wallTime, "new");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "While the median clock is undecided, the slower of two clocks dates the writes",
+            withExceptions = KnownBugException.class)
+    void returnsNoLaterWriteAfterUndecidedClocks() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            backups.getAgent(EU).stop(false);
+            script.cluster.listNodes(EU).forEach(node -> node.holdDown(true));
+            script.runForMillis(3_000);
+            script.getNode(EU, 1).machine.clock.stepWallClock(-120_000);
+            script.getNode(EU, 0).release();
+            script.getNode(EU, 1).release();
+            script.runForMillis(3_000);
+            script.write(EU, "key", "earlier");
+            long wallTime = backups.takeTime(EU);
+            script.write(EU, "key", "later");
+            script.getNode(EU, 2).release();
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            checkValueOrRefusal(backups, EU, wallTime, "earlier");
+        });
+    }
+
+    /** Writes after an arrival from clocks that are {@code stepMillis} fast, and reads between that write's wall and commit times. */
+    private static void checkStateBeforeEndOfJump(long stepMillis) {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            Customer mover = backups.transfers.payer;
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(US);
+            stepClocks(script, stepMillis);
+            backups.transfers.call(EU, mover, TransferScript.createMove(mover, "us"));
+            script.waitUntil(() -> backups.transfers.findBalance(US, mover).isPresent());
+            script.write(US, "key", "new");
+            long writeWallTime = script.getNode(US, 0).machine.clock.getWallMillis() * 1_000;
+            long commitTime = script.cluster
+                    .monitor
+                    .getTracker(script.customer)
+                    .getLatestHeader(US)
+                    .getCommitTime();
+            long wallTime = Math.max(commitTime - 500_000, writeWallTime + 400_000);
+            script.runForMillis(stepMillis);
+            backups.waitForRestorePoint(US);
+
+            checkValueOrRefusal(backups, US, wallTime, "new");
+        });
+    }
+
+    private static void checkValueOrRefusal(
+            BackupScript backups, int jurisdiction, long wallTime, String expectedValue) {
+        try {
+            checkValue(
+                    TimeJumpTest.readValues(backups.script, backups.getAgent(jurisdiction), wallTime), expectedValue);
+        } catch (BackupException refusal) {
+            assertThat(refusal).hasMessageContaining("clocks");
+        }
     }
 
     /** Returns a time between the two writes. */

@@ -7,17 +7,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.runtime.TimeExchange;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard adopts the time in a step of a transaction only if another shard can have issued it. */
 class ClientTimeTest {
@@ -88,6 +91,34 @@ class ClientTimeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A shard that is ahead of the clocks accepts a margin above each exchanged time",
+            withExceptions = KnownBugException.class)
+    void seriesOfRequestsDoesNotAdvanceShardThatIsAheadOfTheClocks() {
+        FaultScript.run(script -> {
+            moveCustomerThroughFastClocks(script);
+            long initialTime = getCommitTime(script);
+
+            for (int count = 0; count < 20; count++) {
+                script.runForMillis(TimeExchange.INTERVAL_MILLIS);
+                Request.Builder request = script.customer.createRequest();
+                Step.INQUIRE.timeSetter.accept(request, getCommitTime(script) + 1_000_000);
+                try {
+                    script.await(script.askNode(script.getNode(EU, 0), request.build()));
+                } catch (InvariantViolation violation) {
+                    // The simulator's check of commit times sees the entry first.
+                    KnownBugException.throwIf(
+                            violation.getMessage().contains("but no two regions have reached"), violation.getMessage());
+                    throw violation;
+                }
+            }
+
+            long advanceMicros = getCommitTime(script) - initialTime;
+            KnownBugException.checkPromise(() -> assertThat(advanceMicros).isLessThan(2_000_000));
+        });
+    }
+
+    @Test
     void paysCustomerWhoseShardIsAheadOfTheClocks() {
         Topology topology = new Topology(
                 "simulation",
@@ -98,11 +129,7 @@ class ClientTimeTest {
         TransferScript.runWithoutPayee(topology, ShardSettings.DEFAULT, transfers -> {
             FaultScript script = transfers.script;
             script.initializeCustomer();
-            script.cluster.listNodes(US).forEach(node -> node.machine.clock.stepWallClock(STEP_MILLIS));
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
-            assertThat(getCommitTime(script))
-                    .isGreaterThan(MILLISECONDS.toMicros(ExpirySteps.getWallMillis(script) + STEP_MILLIS / 2));
+            moveCustomerThroughFastClocks(script);
 
             assertThat(transfers.pay(1, "").failure()).isNull();
             long refusalCount = countRefusals(script);
@@ -136,6 +163,14 @@ class ClientTimeTest {
             transfers.assertPaid(5);
             assertThat(countRefusals(script)).isPositive();
         });
+    }
+
+    private static void moveCustomerThroughFastClocks(FaultScript script) {
+        script.cluster.listNodes(US).forEach(node -> node.machine.clock.stepWallClock(STEP_MILLIS));
+        script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+        assertThat(getCommitTime(script))
+                .isGreaterThan(MILLISECONDS.toMicros(ExpirySteps.getWallMillis(script) + STEP_MILLIS / 2));
     }
 
     private static long countRefusals(FaultScript script) {

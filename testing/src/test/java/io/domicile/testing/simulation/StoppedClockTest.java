@@ -242,7 +242,7 @@ class StoppedClockTest {
         script.runForMillis(2_000);
     }
 
-    private static Runnable stopClocks(Machine machine) {
+    static Runnable stopClocks(Machine machine) {
         long monotonicNanos = machine.clock.getMonotonicNanos();
         long wallMillis = machine.clock.getWallMillis();
         machine.pause();

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.within;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines while region 2 is down and one of the other two wall clocks is wrong. The customer's leader is in region 0. */
 class TwoClocksTest {
@@ -27,6 +29,34 @@ class TwoClocksTest {
             restartNodes(script, List.of(0));
 
             assertTimeToLive(script);
+        });
+    }
+
+    @Test
+    void refusesDeadlinesAfterSuspensionOfLeader() {
+        FaultScript.run(script -> {
+            suspendLeaderPastDeadline(script);
+            waitUntilHomeLeads(script);
+
+            assertRefusals(script);
+            script.getNode(EU, 2).release();
+            script.waitUntilSettled();
+            assertThat(countTokens(script)).isZero();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A restarted node adopts the reference of a peer whose clocks have stood still",
+            withExceptions = KnownBugException.class)
+    void servesNoExpiredRecordAfterSuspensionOfLeaderAndRestartOfPeer() {
+        FaultScript.run(script -> {
+            suspendLeaderPastDeadline(script);
+            restartNodes(script, List.of(1));
+
+            Response scan = ExpirySteps.sendRequest(script, ExpirySteps.createScan(script, "token"));
+            KnownBugException.checkPromise(
+                    () -> assertThat(scan.getScan().getRecordsList()).isEmpty());
         });
     }
 
@@ -56,16 +86,30 @@ class TwoClocksTest {
             script.getNode(EU, 0).machine.clock.stepWallClock(stepMillis);
             restartNodes(script, List.of(0, 1));
 
-            for (Request request : List.of(script.createGet("token"), ExpirySteps.createPut(script, "new", "", 60))) {
-                assertThat(ExpirySteps.sendRequest(script, request).getFailure().getDetail())
-                        .contains("the wall clocks of the other two disagree");
-            }
+            assertRefusals(script);
             script.write(EU, "key", "new");
             assertThat(script.sumCounters(EU, "records_expired")).isZero();
             script.getNode(EU, 2).release();
             script.waitUntilSettled();
             assertThat(countTokens(script)).isEqualTo(stepMillis < 0 ? 0 : 1);
         });
+    }
+
+    private static void suspendLeaderPastDeadline(FaultScript script) {
+        script.runForMillis(2_000);
+        script.getNode(EU, 2).holdDown(true);
+        script.runForMillis(3_000);
+        ExpirySteps.putRecord(script, "token", "value", 18);
+        Runnable resume = StoppedClockTest.stopClocks(script.getNode(EU, 0).machine);
+        script.runForMillis(20_000);
+        resume.run();
+    }
+
+    private static void assertRefusals(FaultScript script) {
+        for (Request request : List.of(script.createGet("token"), ExpirySteps.createPut(script, "new", "", 60))) {
+            assertThat(ExpirySteps.sendRequest(script, request).getFailure().getDetail())
+                    .contains("the wall clocks of the other two disagree");
+        }
     }
 
     private static void restartNodes(FaultScript script, List<Integer> regions) {
