@@ -6,10 +6,9 @@
 
 **Cause.** The coordinator passed on one part's hint for the whole transaction.
 
-**Fix.** It first checks the other customers, and omits the hint if one resides here. If the key has left with the first customer, it asks that resident for the
+**Fix.** For the HTTP API, it first checks the other customers, and omits the hint if one resides here. If the key has left with the first customer, it asks that resident for the
 transaction's marker, and answers a committed one as `replayed` without results. Otherwise the caller could take a made payment for a refused one.
 
-**Cost.** A transaction without markers, from release 0.4.0, gets the error without a hint even if it has committed. If no customer resides here, the hint is still
-that of one part, although the others may be in a third jurisdiction.
+**Cost.** A transaction without markers, from release 0.4.0, gets the error without a hint even if it has committed.
 
 **Test.** `TransactionKeyTest.givesHintOnlyIfNoCustomerResidesHere`.

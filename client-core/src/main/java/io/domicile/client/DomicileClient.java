@@ -614,6 +614,10 @@ public final class DomicileClient implements AutoCloseable {
         encoder.limitReplays();
     }
 
+    void restrictTransactionHints() {
+        encoder.restrictTransactionHints();
+    }
+
     void setKeepHome(boolean keepHome) {
         encoder.setKeepHome(keepHome);
     }

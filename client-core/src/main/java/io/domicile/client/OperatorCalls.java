@@ -26,6 +26,11 @@ public final class OperatorCalls {
         client.limitReplays();
     }
 
+    /** For a gateway, whose callers send all parts of a transaction to a node of the hinted jurisdiction. Omits a hint unless it applies to all. */
+    public static void restrictTransactionHints(DomicileClient client) {
+        client.restrictTransactionHints();
+    }
+
     public static CompletableFuture<List<ShardReport>> getShardReports(DomicileClient client, ShardStatusQuery query) {
         return client.getShardReports(query);
     }

@@ -35,6 +35,7 @@ final class RequestEncoder {
     private final ThreadLocal<Digester> digester;
 
     private volatile boolean limitsReplays;
+    private volatile boolean restrictsHints;
     private volatile boolean keepHome;
 
     /** Provides the empty writer into which a request is encoded. */
@@ -51,6 +52,10 @@ final class RequestEncoder {
 
     void limitReplays() {
         limitsReplays = true;
+    }
+
+    void restrictTransactionHints() {
+        restrictsHints = true;
     }
 
     /** With true, every request has {@link RequestOptions#keepHome}. */
@@ -111,7 +116,7 @@ final class RequestEncoder {
                 throw e.copyWithPartIndex(requests.size());
             }
         }
-        return new TransactionParts(requests, digester.get());
+        return new TransactionParts(requests, digester.get(), restrictsHints);
     }
 
     Slice encodeScan(

@@ -109,14 +109,12 @@ public final class TransactionCommand implements Callable<Integer> {
                 connection.sendRequest(parts.getFirst().customerId(), client -> client.transactAcross(parts, options));
         console.printResult(
                 transaction.convertResults(results),
-                () -> results.parts().isEmpty()
-                        ? "replayed"
-                        : IntStream.range(0, results.parts().size())
-                                .mapToObj(index -> "part " + index + (results.replayed() ? " (replayed), " : ", ")
-                                        + formatResult(
-                                                transaction.parts().get(index).toTransaction(),
-                                                results.parts().get(index)))
-                                .collect(Collectors.joining("\n")));
+                () -> IntStream.range(0, results.parts().size())
+                        .mapToObj(index -> "part " + index + (results.replayed() ? " (replayed), " : ", ")
+                                + formatResult(
+                                        transaction.parts().get(index).toTransaction(),
+                                        results.parts().get(index)))
+                        .collect(Collectors.joining("\n")));
     }
 
     private byte[] readJson(@Nullable String text) throws IOException {

@@ -345,14 +345,21 @@ final class CoordinatedTransaction<T> {
     }
 
     private void reportFailure(Reply<T> reply, Failure failure) {
-        if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
+        if (transaction.restrictsHints && failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             checkHint(reply, failure, 0);
         } else {
-            listener.accept(new Outcome<>(List.of(reply.result()), failure));
+            listener.accept(new Outcome<>(List.of(reply.result()), restrictHint(failure)));
         }
     }
 
-    /** A caller who follows the hint of {@code failure} sends all parts abroad. So no customer from {@code index} on may reside here. */
+    /** Without a quorum, no replica can confirm that the other customers have left too. */
+    private Failure restrictHint(Failure failure) {
+        return transaction.restrictsHints && !failure.getHintJurisdiction().isEmpty()
+                ? failure.toBuilder().clearHintJurisdiction().clearHintEpoch().build()
+                : failure;
+    }
+
+    /** A caller who follows the hint of {@code failure} sends all parts abroad. So no customer from {@code index} on may reside elsewhere. */
     private void checkHint(Reply<T> reply, Failure failure, int index) {
         if (index > deciderIndex) {
             listener.accept(new Outcome<>(List.of(reply.result()), failure));
@@ -369,20 +376,21 @@ final class CoordinatedTransaction<T> {
             } else if (isTransient(residence.failure())) {
                 reportFailure(residence, residence.failure());
             } else {
-                checkHint(reply, failure, index + 1);
+                compareHints(reply, failure, index, residence.failure());
             }
         }));
+    }
+
+    /** Continues {@link #checkHint} after the customer at {@code index} was refused with {@code otherFailure}. */
+    private void compareHints(Reply<T> reply, Failure failure, int index, Failure otherFailure) {
+        boolean hasSameHint = otherFailure.getHintJurisdiction().equals(failure.getHintJurisdiction());
+        checkHint(reply, hasSameHint ? failure : createSeparation(failure.getPartIndex(), index), index + 1);
     }
 
     /** If the idempotency key has left with the first customer, the resident's marker says whether an earlier call has committed. */
     private void reportSeparation(Reply<T> reply, Failure absence, int residentIndex) {
         int absentIndex = absence.getPartIndex();
-        Failure separation = TransactionParts.addPartIndex(
-                Requests.createFailure(
-                        FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
-                        "the customer does not reside in the jurisdiction of part " + residentIndex
-                                + ", so no jurisdiction can run the transaction"),
-                absentIndex);
+        Failure separation = createSeparation(absentIndex, residentIndex);
         if (absentIndex != 0 || !hasKey()) {
             listener.accept(new Outcome<>(List.of(reply.result()), separation));
             return;
@@ -394,13 +402,24 @@ final class CoordinatedTransaction<T> {
             } else if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
                     && failure.getPartIndex() == residentIndex) {
                 // That customer has left since its residence was confirmed.
-                checkHint(reply, absence, residentIndex + 1);
+                compareHints(reply, absence, residentIndex, failure);
             } else {
                 // A node of release 0.4.0 refuses the step as invalid.
                 boolean isRefused = failure.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT;
-                listener.accept(new Outcome<>(List.of(answer.result()), isRefused ? separation : failure));
+                listener.accept(
+                        new Outcome<>(List.of(answer.result()), isRefused ? separation : restrictHint(failure)));
             }
         });
+    }
+
+    private Failure createSeparation(int absentIndex, int otherIndex) {
+        String detail = "the customer does not reside in the jurisdiction of part " + otherIndex
+                + ", so no jurisdiction can run the transaction";
+        if (absentIndex == 0 && hasKey()) {
+            detail += "; if an earlier call had an unknown outcome, check the records";
+        }
+        return TransactionParts.addPartIndex(
+                Requests.createFailure(FailureCode.FAILURE_CODE_WRONG_JURISDICTION, detail), absentIndex);
     }
 
     private void sendPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {

@@ -31,8 +31,12 @@ public final class TransactionParts {
 
     final @Nullable Failure validationFailure;
 
+    /** A failure has only a hint that applies to all parts, because the caller has no residence check of its own. */
+    final boolean restrictsHints;
+
     /** Validates {@code requests}, whose bytes must not change. Only the first may have an idempotency key. */
-    public TransactionParts(List<Slice> requests, Digester digester) {
+    public TransactionParts(List<Slice> requests, Digester digester, boolean restrictsHints) {
+        this.restrictsHints = restrictsHints;
         Failure failure = validatePartCount(requests.size());
         RequestView view = new RequestView();
         List<ByteString> commands = new ArrayList<>();

@@ -90,6 +90,7 @@ final class Gateway implements RequestExecutor {
         this.client = client;
         // FairExecutor must reserve memory for a large replay too.
         OperatorCalls.limitReplays(client);
+        OperatorCalls.restrictTransactionHints(client);
         this.clusterSecret = clusterSecret;
         this.auditLog = auditLog;
         this.monitor = monitor;

@@ -25,6 +25,9 @@ final class SimulatedCoordinator {
     /** New transactions have no marker, so a successful one stores what that of a client of release 0.4.0 does. */
     boolean omitsMarkers;
 
+    /** New transactions are those of the HTTP API. */
+    boolean isGateway;
+
     private final SimulatedClient client;
     private final Recorder recorder;
     private final EventQueue events;
@@ -77,7 +80,7 @@ final class SimulatedCoordinator {
                 recorder.beginParts(client.machine, customers, parts).andThen(callback);
         openCalls.add(call);
         TransactionParts transaction = new TransactionParts(
-                parts.stream().map(part -> new Slice().wrap(part.toByteArray())).toList(), digester);
+                parts.stream().map(part -> new Slice().wrap(part.toByteArray())).toList(), digester, isGateway);
         if (omitsMarkers) {
             clearMarker(transaction);
         }

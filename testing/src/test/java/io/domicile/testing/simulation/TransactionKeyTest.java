@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionResult;
@@ -120,6 +121,7 @@ class TransactionKeyTest {
     @Test
     void givesHintOnlyIfNoCustomerResidesHere() {
         TransferScript.run(transfers -> {
+            transfers.coordinator.isGateway = true;
             transfers.pay(10, "pay-1");
             moveAbroad(transfers, transfers.payer);
 
@@ -137,10 +139,80 @@ class TransactionKeyTest {
         });
     }
 
+    @Test
+    void javaClientGivesHintOfFailedPart() {
+        TransferScript.run(transfers -> {
+            transfers.pay(10, "pay-1");
+            moveAbroad(transfers, transfers.payer);
+
+            assertThat(List.of(transfers.pay(10, ""), transfers.pay(10, "pay-1")))
+                    .map(outcome -> outcome.failure().getHintJurisdiction())
+                    .containsOnly("us");
+            Outcome<TransactionResult> repeat = transfers.await(TransferScript.startPayment(
+                    transfers.startCoordinator(FaultScript.US), transfers.payer, transfers.payee, 10, "pay-1"));
+            assertThat(repeat.failure()).isNull();
+            assertThat(repeat.results()).hasSize(1);
+            transfers.assertPaid(10);
+        });
+    }
+
+    @Test
+    void gatewayOmitsHintIfCustomersHaveLeftForDifferentJurisdictions() {
+        TransferScript.run(transfers -> {
+            transfers.coordinator.isGateway = true;
+            moveAbroad(transfers, transfers.payer);
+            moveCustomer(transfers, transfers.payee, FaultScript.BR);
+
+            assertThat(List.of(transfers.pay(10, ""), transfers.pay(10, "pay-1")))
+                    .map(Outcome::failure)
+                    .allMatch(failure -> failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                            && failure.getHintJurisdiction().isEmpty());
+        });
+    }
+
+    @Test
+    void gatewayOmitsHintWithoutQuorum() {
+        TransferScript.run(transfers -> {
+            moveAbroad(transfers, transfers.payee);
+            transfers.script.runForMillis(5_000);
+            List<SimulatedNode> stoppedNodes =
+                    List.of(transfers.script.getNode(EU, 0), transfers.script.getNode(EU, 1));
+            stoppedNodes.forEach(node -> node.holdDown(false));
+            transfers.script.runForMillis(5_000);
+
+            assertThat(transfers.pay(10, "").failure().getHintJurisdiction()).isEqualTo("us");
+            transfers.coordinator.isGateway = true;
+            Failure failure = transfers.pay(10, "").failure();
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE);
+            assertThat(failure.getHintJurisdiction()).isEmpty();
+            stoppedNodes.forEach(SimulatedNode::release);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A client of release 0.4.0 stores no markers", withExceptions = KnownBugException.class)
+    void gatewayReplaysPaymentFromPreviousReleaseAfterPayerHasLeft() {
+        TransferScript.run(transfers -> {
+            transfers.coordinator.omitsMarkers = true;
+            assertThat(transfers.pay(10, "pay-1").failure()).isNull();
+            transfers.coordinator.omitsMarkers = false;
+            transfers.coordinator.isGateway = true;
+            moveAbroad(transfers, transfers.payer);
+
+            Failure failure = transfers.pay(10, "pay-1").failure();
+
+            KnownBugException.checkPromise(() -> assertThat(failure).isNull());
+        });
+    }
+
     private static void moveAbroad(TransferScript transfers, Customer customer) {
-        transfers.call(EU, customer, TransferScript.createMove(customer, "us"));
+        moveCustomer(transfers, customer, FaultScript.US);
+    }
+
+    private static void moveCustomer(TransferScript transfers, Customer customer, int jurisdiction) {
+        transfers.call(EU, customer, TransferScript.createMove(customer, Scenario.JURISDICTIONS.get(jurisdiction)));
         transfers.script.waitUntil(
-                () -> transfers.script.cluster.monitor.getTracker(customer).getOwner() == FaultScript.US);
+                () -> transfers.script.cluster.monitor.getTracker(customer).getOwner() == jurisdiction);
     }
 
     private static void assertMismatch(Outcome<TransactionResult> outcome) {
