@@ -15,7 +15,6 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupPage;
-import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.NodeSeeder;
@@ -82,25 +81,19 @@ final class SeedCommand {
                 !backups.isEmpty(),
                 config.topologyFile() + " lists no backup agent" + (agent.name == null ? "" : " named " + agent.name)
                         + "; replace that file with cluster.json of the cluster directory");
-        return BackupClient.selectAgent(
-                seeder.getTopology(),
-                backups,
-                new CredentialFiles(config.caFile(), config.certFile(), config.keyFile()),
-                BackupClient.coversTime(requestedTime),
-                /* requiresAll= */ requestedTime == null);
+        return new SeedSource(
+                        seeder.getTopology(),
+                        backups,
+                        new CredentialFiles(config.caFile(), config.certFile(), config.keyFile()))
+                .connectAgent(requestedTime);
     }
 
     /** The agent refuses a time that any partition lacks, before the data directory is bound to it. */
     private void requireTime(BackupClient backup, Topology topology, long time) {
         for (int partition = 0; partition < topology.partitionCount(); partition++) {
             Digest first = topology.getFirstDigest(partition);
-            var _ = backup.requestPage(BackupQuery.newBuilder()
-                            .setTime(time)
+            var _ = backup.requestPage(SeedSource.createQuery(first, first, time)
                             .setIsWallTime(requestedTime != null)
-                            .setDigestHigh(first.high())
-                            .setDigestLow(first.low())
-                            .setLastDigestHigh(first.high())
-                            .setLastDigestLow(first.low())
                             .build())
                     .get();
         }

@@ -31,6 +31,7 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup agent keeps a history until its successor is durable, and publishes no restore point that lacks a customer's writes. */
 class BackupHistoryTest {
@@ -335,6 +337,27 @@ class BackupHistoryTest {
             assertThat(countIdempotencyKeys(agent.readCustomer(script.customer.digest(), writeTime)))
                     .isZero();
             assertThat(countIdempotencyKeys(readNewest(script, agent))).isOne();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The renewal stores a second copy", withExceptions = KnownBugException.class)
+    void renewalLeavesRoomForNewChanges() {
+        runWithoutChecker((script, agent) -> {
+            script.initializeCustomer();
+            IntStream.range(0, 200).forEach(index -> script.write(EU, "document" + index, "v".repeat(10_000)));
+            awaitNewRestorePoint(script, agent);
+            agent.stop(false);
+            agent.device.disk.setCapacityBytes(agent.device.disk.getUsedBytes() + 1_500_000);
+            agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
+            agent.start();
+
+            script.runForMillis(30_000);
+
+            KnownBugException.throwIf(
+                    !agent.createReport().getProblem().isEmpty(),
+                    agent.createReport().getProblem());
+            awaitNewRestorePoint(script, agent);
         });
     }
 
