@@ -47,13 +47,22 @@ class HttpBatchTest extends ClusterFixture {
 
     @Test
     void refusesAKeyThatTheHeaderCannotRepeat() throws IOException, InterruptedException {
-        String[] calls = Stream.of("pay 1", "pay-1 ", "pay-1\\t", "pay-1\\n", "pay?", "\\u0022pay-1", "überweisung-1")
+        String[] calls = Stream.of(
+                        "pay 1",
+                        "pay-1 ",
+                        "pay-1\\t",
+                        "pay-1\\n",
+                        "pay?",
+                        "\\u0022pay-1",
+                        "Zuschuß§12",
+                        "überweisung-1",
+                        "支付-1")
                 .map(key -> DEPOSIT.replace("deposit", key))
                 .toArray(String[]::new);
 
         assertThat(listStatuses(sendBatch(200, "eu-app", calls).get("outcomes")))
-                .containsExactly(400, 400, 400, 400, 400, 400, 200);
-        assertThat(client.get("eu:bob", "points").value().parseLong()).isEqualTo(5);
+                .containsExactly(400, 400, 400, 400, 400, 400, 400, 200, 200);
+        assertThat(client.get("eu:bob", "points").value().parseLong()).isEqualTo(10);
     }
 
     @Test

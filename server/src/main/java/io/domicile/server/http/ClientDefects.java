@@ -83,6 +83,13 @@ final class ClientDefects {
         if (key.chars().anyMatch(Character::isISOControl)) {
             throw reportInvalid("idempotency_key contains a control character, which an Idempotency-Key cannot repeat");
         }
+        ByteString headerBytes = ByteString.copyFrom(key, ISO_8859_1);
+        if (headerBytes.size() < ByteString.copyFromUtf8(key).size()
+                && headerBytes.toString(ISO_8859_1).equals(key)
+                && headerBytes.isValidUtf8()) {
+            throw reportInvalid("the ISO-8859-1 bytes of idempotency_key, which HTTP libraries send in a header, are"
+                    + " the UTF-8 of another key; use an ASCII key");
+        }
         checkQuotes("idempotency_key", ByteString.copyFromUtf8(key));
     }
 
