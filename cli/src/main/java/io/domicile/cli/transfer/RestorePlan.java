@@ -83,9 +83,11 @@ final class RestorePlan implements Closeable {
         if (version != null) {
             part.setExpectedVersion(version);
         }
-        // Only damage or a recovery makes a customer lack idempotency keys that its backup has.
+        // Only damage, a recovery or a restore after those makes a customer lack idempotency keys that its backup has.
         BackupResults results = new BackupResults(
-                version == null || backup.summary().getPrecedesRecovery()
+                version == null
+                                || backup.summary().getPrecedesRecovery()
+                                || backup.summary().getPrecedesRestore()
                         ? backup.allRecordsReader().get()
                         : Collections.emptyIterator(),
                 resultBuffer);

@@ -166,6 +166,13 @@ final class Repository {
                 /* reverse= */ true);
     }
 
+    /** A later snapshot counts too if it repeats an earlier restore. */
+    boolean hasRestoreAfter(Digest digest, Stamp stamp) {
+        return findFirstRecord(
+                        digest, Versions.RESTORES, Versions.createKey(Versions.RESTORES, stamp), /* reverse= */ false)
+                != null;
+    }
+
     long countWritesAfter(Digest digest, Stamp stamp, long maxCount) {
         long[] count = {0};
         store.scanRecords(

@@ -133,6 +133,7 @@ final class RepositoryReader {
                 .setTime(selection.time())
                 .setNextTime(selection.nextTime())
                 .setPrecedesRecovery(chain.getIncarnation() < customer.getPartitionIncarnation())
+                .setPrecedesRestore(repository.hasRestoreAfter(digest, end))
                 .setVersion(write == null ? chain.getVersion() : Versions.getCustomerVersion(write));
         if (query.getCountsLaterWrites()) {
             long writeCount = repository.countWritesAfter(digest, end, MAX_COUNTED_WRITES);

@@ -32,6 +32,11 @@ final class Versions {
 
     private static final int TERMINATOR_BYTES = 2;
 
+    /** The prefix of the versions of {@link SystemKeys#RESTORES}. */
+    static final ByteString RESTORES = getPrefix(Slice.copyOf(
+            encodeMutation(StoredRecord.newBuilder().setKey(SystemKeys.RESTORES).build(), 0, new Stamp(0, 0))
+                    .getKey()));
+
     private Versions() {}
 
     /** {@code version} is that of the mutated record. */

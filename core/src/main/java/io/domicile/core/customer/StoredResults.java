@@ -1,5 +1,6 @@
 package io.domicile.core.customer;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
@@ -22,6 +23,17 @@ public final class StoredResults {
                 .build();
         StoredResult.Builder result = decodeResult(record).toBuilder().setResponse(unknown.toByteString());
         return record.toBuilder().setValue(result.build().toByteString()).build();
+    }
+
+    /** Returns the value for a restore to store. Without the flag, a backup takes a record that is newer than its response for unversioned. */
+    public static ByteString markOwnVersion(StoredRecord record) {
+        return ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))
+                        && decodeResponse(record).hasTransaction()
+                ? decodeResult(record).toBuilder()
+                        .setHasOwnVersion(true)
+                        .build()
+                        .toByteString()
+                : record.getValue();
     }
 
     public static StoredRecord dropLargeResponse(StoredRecord record) {

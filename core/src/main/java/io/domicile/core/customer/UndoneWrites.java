@@ -47,47 +47,47 @@ public final class UndoneWrites {
 
     /** Returns whether the last restore of {@code history} has returned to {@code restoredVersion}, and has {@code version}. */
     public static boolean endsWithRestore(@Nullable StoredRecord history, long restoredVersion, long version) {
-        return history != null
-                && history.getVersion() == version
-                && decodeRestores(Slice.copyOf(history.getValue())).getLast().getRestoredVersion() == restoredVersion;
+        if (history == null || history.getVersion() != version) {
+            return false;
+        }
+        Restore last = decodeRestores(Slice.copyOf(history.getValue())).getLast();
+        return !last.hasExportVersion() && last.getRestoredVersion() == restoredVersion;
     }
 
     /** For a result without a version of its own, which was stored while the customer had {@code readVersion}. */
     public static boolean mayBeUndone(Slice encodedHistory, long readVersion) {
         return decodeRestores(encodedHistory).stream()
-                .anyMatch(restore -> restore.getRestoredVersion() <= readVersion && readVersion < restore.getVersion());
+                .anyMatch(
+                        restore -> getMinRestoredVersion(restore) <= readVersion && readVersion < restore.getVersion());
     }
 
     /** Assumes that each export has no write after its highest record version. */
     public static boolean isUndone(Slice encodedHistory, long writeVersion) {
-        return findUndoingRestore(encodedHistory, writeVersion) != null;
-    }
-
-    /** Returns the restore because of which the write {@link #isUndone}, or null. */
-    public static @Nullable Restore findUndoingRestore(Slice encodedHistory, long writeVersion) {
-        return findUndoingRestore(encodedHistory, writeVersion, Restore::getRestoredVersion);
+        return isUndone(encodedHistory, writeVersion, UndoneWrites::getMinRestoredVersion);
     }
 
     /** Assumes that each export has all writes before its restore. */
     public static boolean isUndoneByBackup(Slice encodedHistory, long writeVersion) {
-        ToLongFunction<Restore> highestVersionReader =
-                restore -> restore.getFromExport() ? restore.getVersion() - 1 : restore.getRestoredVersion();
-        return findUndoingRestore(encodedHistory, writeVersion, highestVersionReader) != null;
+        return isUndone(encodedHistory, writeVersion, Restore::getRestoredVersion);
+    }
+
+    private static long getMinRestoredVersion(Restore restore) {
+        return restore.hasExportVersion() ? restore.getExportVersion() : restore.getRestoredVersion();
     }
 
     /** A restore to a time before an earlier restore undoes that one too, so its undone writes count again. */
-    private static @Nullable Restore findUndoingRestore(
+    private static boolean isUndone(
             Slice encodedHistory, long writeVersion, ToLongFunction<Restore> restoredVersionReader) {
         long ancestorVersion = Long.MAX_VALUE;
         for (Restore restore : decodeRestores(encodedHistory).reversed()) {
             if (restore.getVersion() <= ancestorVersion) {
                 ancestorVersion = restoredVersionReader.applyAsLong(restore);
                 if (writeVersion > ancestorVersion) {
-                    return writeVersion < restore.getVersion() ? restore : null;
+                    return writeVersion < restore.getVersion();
                 }
             }
         }
-        return null;
+        return false;
     }
 
     private static List<Restore> decodeRestores(Slice encodedHistory) {

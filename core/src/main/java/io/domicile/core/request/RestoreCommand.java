@@ -7,6 +7,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
@@ -161,27 +162,31 @@ final class RestoreCommand {
         long version = change.getHeader().getVersion();
         StoredRecord history = reader.apply(SystemKeys.RESTORES);
         if (part.hasRestoredVersion() ? part.getPreviousEpoch() == 0 : part.hasExportVersion() && !part.getHasMore()) {
-            Restore restore = Restore.newBuilder()
-                    .setVersion(version)
-                    .setRestoredVersion(part.hasRestoredVersion() ? part.getRestoredVersion() : part.getExportVersion())
-                    .setFromExport(!part.hasRestoredVersion())
-                    .build();
+            Restore.Builder restore = Restore.newBuilder().setVersion(version);
+            if (part.hasRestoredVersion()) {
+                restore.setRestoredVersion(part.getRestoredVersion());
+            } else {
+                // A version that the customer has never had is that of another customer or cluster.
+                boolean isForeign = Long.compareUnsigned(part.getExportVersion(), version) >= 0;
+                restore.setRestoredVersion(version - 1).setExportVersion(isForeign ? 0 : part.getExportVersion());
+            }
             List<Restore> earlierRestores = Slice.copyOf(part.getRestoreHistory())
                     .parseMessage(RestoreHistory.parser())
                     .getRestoresList();
-            history = UndoneWrites.addRestore(history, earlierRestores, restore);
+            history = UndoneWrites.addRestore(history, earlierRestores, restore.build());
             change.addMutations(history);
         }
         for (StoredRecord result : part.getResultsList()) {
             StoredRecord present = reader.apply(result.getKey());
+            ByteString value = StoredResults.markOwnVersion(result);
             if (present == null
-                    || !present.getValue().equals(result.getValue())
+                    || !StoredResults.markOwnVersion(present).equals(value)
                     || (history != null
                             && UndoneWrites.isUndone(Slice.copyOf(history.getValue()), present.getVersion()))) {
                 // The write takes effect with this restore, and is undone with it.
                 change.addMutations(StoredRecord.newBuilder()
                         .setKey(result.getKey())
-                        .setValue(result.getValue())
+                        .setValue(value)
                         .setVersion(version)
                         .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + keyRetentionMillis));
             }

@@ -3,12 +3,10 @@ package io.domicile.core.request;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
-import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.RestoreHistory.Restore;
 import io.domicile.protocol.wire.StoredResult;
 import org.jspecify.annotations.Nullable;
 
@@ -32,32 +30,11 @@ final class RestoredKeys {
         if (!hasOwnVersion) {
             return UndoneWrites.mayBeUndone(history, writeVersion - 1) ? Failures.createPossiblyUndone() : null;
         }
-        Restore restore = UndoneWrites.findUndoingRestore(history, writeVersion);
-        if ((restore != null) == UndoneWrites.isUndoneByBackup(history, writeVersion)) {
-            return restore == null ? null : Failures.createUndone();
+        boolean isUndone = UndoneWrites.isUndone(history, writeVersion);
+        if (isUndone != UndoneWrites.isUndoneByBackup(history, writeVersion)) {
+            // An export can have a later write without its version: a deletion, or one that the operator has entered.
+            return Failures.createPossiblyUndone();
         }
-        return restore != null
-                        && restore.getFromExport()
-                        && restore.getRestoredVersion() != 0
-                        && hasOlderRecord(reader, request, restore, record)
-                ? Failures.createUndone()
-                : Failures.createPossiblyUndone();
-    }
-
-    /**
-     * An export can include writes above its highest record version, whose records were all deleted. It precedes the write of
-     * {@code request} if it has a record that this write has changed.
-     */
-    private static boolean hasOlderRecord(
-            RecordReader reader, RequestView request, Restore restore, RecordView record) {
-        for (int index = 0; index < request.getOperationCount(); index++) {
-            OperationView operation = request.getOperation(index);
-            if (operation.isMutation()
-                    && reader.readRecord(operation.getKey(), record)
-                    && record.getVersion() <= restore.getVersion()) {
-                return true;
-            }
-        }
-        return false;
+        return isUndone ? Failures.createUndone() : null;
     }
 }

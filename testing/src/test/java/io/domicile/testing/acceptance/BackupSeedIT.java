@@ -66,6 +66,7 @@ class BackupSeedIT {
         america.moveCustomer("us:arrived", "eu-2");
         CLUSTER.runForJson("customer", "erase", "eu:erased", "--wait");
         sendLaterPayment();
+        sendPayment("retried", "retried");
         String laterTime = createRestorePoint();
 
         REGIONS.forEach(region -> CLUSTER.runLocal("kill", region));
@@ -98,8 +99,9 @@ class BackupSeedIT {
         requireKeyOfRestoredPayment(europe, laterTime);
     }
 
-    /** The seed lacks the later payment and its key. A restore brings back both, and the next one undoes both. */
+    /** The seed lacks the later payment and its key. A restore brings back both, and the next one undoes both. A payment that was retried before stays. */
     private static void requireKeyOfRestoredPayment(Curl europe, String laterTime) throws IOException {
+        sendPayment("retried", "retried");
         String timeWithoutPayment = createRestorePoint();
         for (int count = 0; count < 2; count++) {
             CLUSTER.runForJson("backup", "restore", "eu:kept", "--at", laterTime, "--yes");
@@ -108,13 +110,22 @@ class BackupSeedIT {
 
             CLUSTER.runForJson("backup", "restore", "eu:kept", "--at", timeWithoutPayment, "--yes");
             assertThatThrownBy(BackupSeedIT::sendLaterPayment).hasMessageStartingWith("write_undone");
+            sendPayment("retried", "retried");
+            assertThat(europe.getRecord("eu:kept", "retried")).isEqualTo("7");
         }
     }
 
     private static void sendLaterPayment() {
+        sendPayment("paid", "later");
+    }
+
+    private static void sendPayment(String recordKey, String idempotencyKey) {
         try (DomicileClient client = CLUSTER.openClient("eu-1")) {
             client.asBlocking()
-                    .transact("eu:kept", List.of(Operation.add("paid", 7)), RequestOptions.withIdempotencyKey("later"));
+                    .transact(
+                            "eu:kept",
+                            List.of(Operation.add(recordKey, 7)),
+                            RequestOptions.withIdempotencyKey(idempotencyKey));
         }
     }
 

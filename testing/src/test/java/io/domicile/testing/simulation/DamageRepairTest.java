@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
@@ -16,6 +18,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreHistory;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
@@ -25,7 +28,6 @@ import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -348,31 +350,124 @@ class DamageRepairTest {
         });
     }
 
-    /** The export has only "large", and may or may not include the write of a record that it lacks. */
     @Test
-    void restoreRefusesKeysOfWritesAfterItsExport() {
+    void restoreNeedsConsentToDropOldestSmallResults() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
-            Function<String, Response> sendWrite = key -> script.await(script.startUnrecordedCall(
-                    script.createPut(key.equals("unknown") ? "other" : "large", "value").toBuilder()
-                            .setIdempotencyKey(ByteString.copyFromUtf8(key))
-                            .build()));
-            long exportVersion = sendWrite.apply("kept").getTransaction().getVersion();
-            sendWrite.apply("undone");
-            sendWrite.apply("unknown");
+            script.write(EU, "read", "x".repeat(850));
+            List<Request> writes = IntStream.range(0, 10_000)
+                    .mapToObj(index -> {
+                        Request.Builder write = script.createPut("key", "value").toBuilder()
+                                .setIdempotencyKey(ByteString.copyFromUtf8("key-" + index));
+                        write.getTransactionBuilder()
+                                .mergeFrom(script.createGet("read").getTransaction());
+                        return write.build();
+                    })
+                    .toList();
+            ToLongFunction<Request> sendWrite = write -> script.await(script.startUnrecordedCall(write))
+                    .getTransaction()
+                    .getVersion();
+            long oldestVersion = sendWrite.applyAsLong(writes.getFirst());
+            for (int offset = 1; offset < writes.size() - 1; offset += 100) {
+                writes.subList(offset, Math.min(offset + 100, writes.size() - 1)).stream()
+                        .map(script::startUnrecordedCall)
+                        .toList()
+                        .forEach(script::await);
+            }
+            long newestVersion = sendWrite.applyAsLong(writes.getLast());
             storeValue(script);
             script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             Request.Builder restore = createRestore(script);
-            restore.getRestoreRecordsBuilder().setExportVersion(exportVersion);
 
+            assertThat(script.await(script.startUnrecordedCall(restore.build()))
+                            .getFailure()
+                            .getDetail())
+                    .contains("exceed 8388608 bytes");
+            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
             assertThat(script.await(script.startUnrecordedCall(restore.build())))
                     .matches(Response::hasPlacement);
 
-            assertThat(sendWrite.apply("kept").getTransaction().getVersion()).isEqualTo(exportVersion);
-            assertThat(sendWrite.apply("undone").getFailure().getWriteUndone()).isTrue();
-            assertThat(sendWrite.apply("unknown").getFailure().getCode())
+            assertThat(newestVersion).isGreaterThan(oldestVersion);
+            assertThat(sendWrite.applyAsLong(writes.getLast())).isEqualTo(newestVersion);
+        });
+    }
+
+    /** The export has only "large", and may or may not include the write of a record that it lacks. */
+    @Test
+    void restoreRefusesKeysOfWritesAfterItsExport() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            long exportVersion =
+                    sendKeyedPut(script, "large", "kept").getTransaction().getVersion();
+            sendKeyedPut(script, "large", "possibly entered into the file");
+            sendKeyedPut(script, "other", "possibly deleted");
+
+            restoreFromExport(script, exportVersion);
+
+            assertThat(sendKeyedPut(script, "large", "kept").getTransaction().getVersion())
+                    .isEqualTo(exportVersion);
+            assertThat(List.of(
+                            sendKeyedPut(script, "large", "possibly entered into the file"),
+                            sendKeyedPut(script, "other", "possibly deleted")))
+                    .map(response -> response.getFailure().getCode())
+                    .containsOnly(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        });
+    }
+
+    @Test
+    void restoreDistrustsExportVersionThatTheCustomerNeverHad() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            sendKeyedPut(script, "other", "dropped");
+
+            restoreFromExport(script, 1_000);
+
+            assertThat(sendKeyedPut(script, "other", "dropped").getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An export does not name its cluster", withExceptions = KnownBugException.class)
+    void restoreDistrustsLowVersionOfExportFromAnotherCluster() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            long foreignVersion =
+                    sendKeyedPut(script, "other", "dropped").getTransaction().getVersion();
+
+            restoreFromExport(script, foreignVersion);
+
+            Response repeat = sendKeyedPut(script, "other", "dropped");
+            KnownBugException.checkPromise(() -> assertThat(repeat.hasFailure()).isTrue());
+        });
+    }
+
+    /** Release 0.4.0 takes each version between {@code restored_version} and {@code version} for undone. */
+    @Test
+    void restoreFromExportUndoesNoVersionForPreviousRelease() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            restoreFromExport(script, 0);
+
+            script.waitUntilSettled();
+            StoredRecord record =
+                    script.getNode(EU, 0).findShard(0).store.getRecord(script.customer.digest(), SystemKeys.RESTORES);
+            RestoreHistory history = Slice.copyOf(record.getValue()).parseMessage(RestoreHistory.parser());
+            assertThat(history.getRestoresList())
+                    .singleElement()
+                    .matches(restore -> restore.getRestoredVersion() == restore.getVersion() - 1);
+        });
+    }
+
+    private static Response sendKeyedPut(FaultScript script, String key, String idempotencyKey) {
+        return script.await(script.startUnrecordedCall(script.createPut(key, "value").toBuilder()
+                .setIdempotencyKey(ByteString.copyFromUtf8(idempotencyKey))
+                .build()));
+    }
+
+    private static void restoreFromExport(FaultScript script, long exportVersion) {
+        storeValue(script);
+        script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+        assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+        Request.Builder restore = createRestore(script);
+        restore.getRestoreRecordsBuilder().setExportVersion(exportVersion);
+        assertThat(script.await(script.startUnrecordedCall(restore.build()))).matches(Response::hasPlacement);
     }
 
     @Test

@@ -296,8 +296,8 @@ enum PlantedBug {
             Invariant.ERASURE),
     UNDONE_KEY_REPLAYED(
             "core.customer.UndoneWrites",
-            "return writeVersion < restore.getVersion() ? restore : null;",
-            "return null;",
+            "return writeVersion < restore.getVersion();",
+            "return false;",
             Invariant.RESTORE),
     RESTORES_MIXED(
             "core.request.RestoreCommand",
