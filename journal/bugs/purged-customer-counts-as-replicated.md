@@ -18,4 +18,4 @@ the map now takes the confirmation only from its own region.
 Cost: failbacks, drains and rebuilds wait for the copy. A drained replica stays while its successor is down.
 
 If a new replica waits for the departing one's own node, and no other one of the region is reachable, the other regions still confirm. A first version asked a
-dead successor for ever in that case, which a random seed showed.
+dead successor for ever in that case, which a random seed showed. `DrainTest.drainedNodeReplacesItsDeadSuccessor` shows it.

@@ -141,7 +141,8 @@ final class ShardComponents {
         durability = new Durability(log, () -> counters.count(Counter.LOG_SYNCS));
         incarnations = new Incarnations(durability);
         storeCommits = new StoreCommits(store, durability);
-        health = new ShardHealth(log, store, durability, settings.checkpointBytes(), settings.busyRequestRate());
+        health = new ShardHealth(
+                log, store, durability, host.reservations(), settings.checkpointBytes(), settings.busyRequestRate());
         BackgroundSigner signer = new BackgroundSigner(host.signer(), host.computeQueue());
 
         session = new Session(settings, clock, random, log, durability);

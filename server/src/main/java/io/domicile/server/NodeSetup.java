@@ -3,6 +3,7 @@ package io.domicile.server;
 import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.host.SpaceReservations;
 import io.domicile.protocol.Digester;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -41,6 +42,8 @@ final class NodeSetup {
 
     /** The background writes of all shards to {@link #volume}. */
     final DeviceSchedule deviceSchedule = new DeviceSchedule(System::nanoTime);
+
+    final SpaceReservations spaceReservations = new SpaceReservations();
 
     /** Applied to the directory of each log and store. A test uses it to track unsynced writes. */
     final UnaryOperator<Disk> diskDecorator;

@@ -140,6 +140,7 @@ final class ShardRunner implements ShardInput {
                             storage.store(),
                             storage.scheduler(),
                             setup.volume,
+                            setup.spaceReservations,
                             setup.certificates,
                             storage.computeQueue()),
                     idSample == null ? _ -> {} : idSample::addLogRecord);

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random seeded differently on every start
  * @param volume the file system of {@code log} and {@code store}
+ * @param reservations shared by all shards of the process
  * @param computeQueue runs work without I/O that is too long for the loop
  */
 public record Host(
@@ -23,5 +24,6 @@ public record Host(
         RecordStore store,
         Scheduler scheduler,
         Volume volume,
+        SpaceReservations reservations,
         Signer signer,
         WorkQueue computeQueue) {}

@@ -288,7 +288,11 @@ public final class MoveDriver {
         if (move.getState() == MoveState.MOVE_STATE_DONE) {
             status.setReceipt(move.getReceipt());
         } else if (Moves.isUndecided(move) && move.getPurge()) {
-            status.addWaitingFor(customer.admitsPurge() ? "transactions or expiry" : "disk space");
+            Progress progress = progressByCustomer.get(customer.getDigest());
+            boolean hasDiskSpace = (progress == null || progress.purge == null)
+                    ? customer.admitsPurge(0)
+                    : progress.purge.hasDiskSpace(customer);
+            status.addWaitingFor(hasDiskSpace ? "transactions or expiry" : "disk space");
         } else if (Moves.isUndecided(move)) {
             status.addWaitingFor(move.getDestinationJurisdiction());
             if (getSlots(move.getDestinationJurisdiction()).isQueued(customer.getDigest())) {
@@ -456,7 +460,12 @@ public final class MoveDriver {
             case READY -> 0;
             case WAITING -> POLL_MILLIS;
             case PROPOSED -> PROPOSED;
-            case COMPLETE -> progress.purge.tryCommit(customer, purge) ? PROPOSED : POLL_MILLIS;
+            case COMPLETE -> {
+                if (progress.purge.tryCommit(customer, purge)) {
+                    yield PROPOSED;
+                }
+                yield progress.purge.measureRecords(customer) ? 0 : POLL_MILLIS;
+            }
         };
     }
 

@@ -7,6 +7,7 @@ import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.RecordLoad;
+import io.domicile.core.partition.RewriteEstimate;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.time.LocalClock;
@@ -24,6 +25,7 @@ final class PurgeCommitter {
     private final Runnable onLoaded;
     private final RecordExpirer expirer;
     private final TimerRepair timerRepair;
+    private final RewriteEstimate estimate;
     private final RecordLoad recordLoad = new RecordLoad();
     private final int attempt;
     /** On the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
@@ -38,6 +40,7 @@ final class PurgeCommitter {
         this.onLoaded = onLoaded;
         expirer = new RecordExpirer(store, counters);
         timerRepair = new TimerRepair(customers, expirer, clock, digest, onLoaded);
+        estimate = new RewriteEstimate(customers, clock, digest, onLoaded);
         startMillis = clock.getRecentMillis();
     }
 
@@ -50,9 +53,21 @@ final class PurgeCommitter {
         return timerRepair.runStep(customer);
     }
 
+    boolean hasDiskSpace(OwnedCustomer customer) {
+        return customer.admitsPurge(estimate.computeSpaceBytes());
+    }
+
+    /** Measures the live records if the space is short. Returns whether the next step can follow at once. */
+    boolean measureRecords(OwnedCustomer customer) {
+        return Customers.isServed(customer.getPlacement())
+                && customer.admitsPurge(0)
+                && !hasDiskSpace(customer)
+                && estimate.measureSlice();
+    }
+
     /** Returns whether it has proposed the commit. An intent can hold values that it has read, so the commit waits for it. */
     boolean tryCommit(OwnedCustomer customer, Move purge) {
-        if (hasExpiredRecords(customer) || !customer.admitsPurge() || !customer.tryDrainTransactions()) {
+        if (hasExpiredRecords(customer) || !hasDiskSpace(customer) || !customer.tryDrainTransactions()) {
             return false;
         }
         counters.count(Counter.CUSTOMERS_PURGED);

@@ -58,7 +58,7 @@ final class FreeSpace implements DiskCapacity {
                         || !hasQuorum(membership, true, Peer::isReachable));
     }
 
-    /** Returns whether this replica and the reachable others have {@code byteCount} of disk space for the rewrite of a purge. */
+    /** Returns whether this replica and the others have {@code byteCount} of disk space for the rewrite of a purge. */
     boolean admitsRewrite(long byteCount) {
         return health.getRewriteSpaceBytes() >= byteCount
                 && replicas.getListedOthers().stream()

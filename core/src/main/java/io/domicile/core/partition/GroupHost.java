@@ -140,6 +140,11 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     }
 
     @Override
+    public boolean isBlockedByDiskSpace() {
+        return partition.hasBlockedRewrites();
+    }
+
+    @Override
     public boolean hasBacklogCapacity() {
         return listener.hasBacklogCapacity();
     }
@@ -254,7 +259,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public boolean isHealthy() {
-        return health.isHealthy();
+        return health.isHealthy() && !isBlockedByDiskSpace();
     }
 
     @Override

@@ -333,10 +333,9 @@ public final class OwnedCustomer implements ExpiryContext {
         return partition.getFreeSpace().admitsChange(group.getMembership(), priority);
     }
 
-    /** Returns whether the replicas have disk space for the commit of a purge, and for a second copy of the records. */
-    public boolean admitsPurge() {
-        return admitsContents()
-                && partition.getFreeSpace().admitsRewrite(Rewriter.estimateSpaceBytes(customers, getDigest()));
+    /** Returns whether the replicas have disk space for the commit of a purge, and {@code rewriteBytes} for a second copy of the records. */
+    public boolean admitsPurge(long rewriteBytes) {
+        return admitsContents() && partition.getFreeSpace().admitsRewrite(rewriteBytes);
     }
 
     public boolean admitsErasure() {

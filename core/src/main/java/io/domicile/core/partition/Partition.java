@@ -49,6 +49,7 @@ public final class Partition {
     private final @Nullable Leader[] confirmedLeaders = new Leader[Topology.REGION_COUNT];
 
     private long requestCount;
+    private int blockedRewriteCount;
 
     /** The periodic runs since the last {@link #wake}. */
     private long quietRunCount;
@@ -212,6 +213,16 @@ public final class Partition {
      */
     boolean hasAllRecords() {
         return getDetachedChanges().isEmpty() && !applier.getHeldChanges().hasScrubbedChanges();
+    }
+
+    /** Returns whether the rewrite of a purge waits for disk space, so that this replica cannot serve one of its customers. */
+    boolean hasBlockedRewrites() {
+        return blockedRewriteCount > 0;
+    }
+
+    void addBlockedRewrites(int count) {
+        blockedRewriteCount += count;
+        wake();
     }
 
     /** Returns whether a merge has started, as opposed to waiting for that of another partition. */

@@ -35,7 +35,6 @@ final class RecordRewrite implements ChangeObserver {
             .toByteString();
 
     private final Customers customers;
-    private final RecordStore store;
     private final Digest digest;
     private final int generation;
 
@@ -51,7 +50,6 @@ final class RecordRewrite implements ChangeObserver {
         this.customers = customers;
         this.digest = digest;
         this.generation = generation;
-        store = customers.getStore();
     }
 
     boolean isOpen() {
@@ -73,16 +71,21 @@ final class RecordRewrite implements ChangeObserver {
 
     /** Copies about {@code maxBytes}. The customer has no other import. */
     void copyBatch(ProtoWriter batch, long maxBytes) {
-        long watermarkMillis = customers.getHeader(digest).getWatermarkMillis();
-        RecordStore.ScannedSlice slice =
-                store.scanSlice(digest, Objects.requireNonNull(nextKey), 0, maxBytes, record -> {
-                    if (record.getExpiresAtMillis() == 0 || record.getExpiresAtMillis() > watermarkMillis) {
-                        copyRecord(record, batch);
-                    }
-                    return true;
-                });
-        nextKey = slice.nextKey();
+        nextKey = scanLiveRecords(customers, digest, Objects.requireNonNull(nextKey), maxBytes, batch);
         target = customers.stageRewrite(digest, generation, target, batch.getSlice());
+    }
+
+    /** Writes what a rewrite keeps of about {@code maxBytes} to {@code batch}. Returns the next key, or null after the last record. */
+    static @Nullable ByteString scanLiveRecords(
+            Customers customers, Digest digest, ByteString startKey, long maxBytes, ProtoWriter batch) {
+        long watermarkMillis = customers.getHeader(digest).getWatermarkMillis();
+        RecordStore.ScannedSlice slice = customers.getStore().scanSlice(digest, startKey, 0, maxBytes, record -> {
+            if (record.getExpiresAtMillis() == 0 || record.getExpiresAtMillis() > watermarkMillis) {
+                copyRecord(record, batch);
+            }
+            return true;
+        });
+        return slice.nextKey();
     }
 
     /** Ends a rewrite that {@link #isComplete}, and returns its import. */

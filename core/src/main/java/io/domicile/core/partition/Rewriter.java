@@ -8,14 +8,12 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.storage.DamagedCustomerException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link RecordRewrite}s of a shard in steps, and releases the held changes of each customer whose rewrite is complete. */
 public final class Rewriter {
     private static final int MAX_BATCH_BYTES = 48 << 10;
     private static final long POLL_MILLIS = 10;
-
-    /** A rewrite needs this fraction of the records' size on top, for metadata and partly filled segments. */
-    private static final int SPACE_MARGIN_DIVISOR = 4;
 
     private final LocalClock clock;
     private final ShardHealth health;
@@ -54,22 +52,22 @@ public final class Rewriter {
         return rewrite != null && rewrite.isComplete();
     }
 
-    /** Returns the disk space that a rewrite of the customer needs. The store's reserve covers a small one. */
-    static long estimateSpaceBytes(Customers customers, Digest digest) {
-        long recordBytes = customers.getStore().estimateCustomerBytes(digest);
-        return recordBytes <= MAX_BATCH_BYTES ? 0 : recordBytes + recordBytes / SPACE_MARGIN_DIVISOR;
-    }
-
     private final class Job {
         private final LoopScheduler.Task task = scheduler.createTask(WorkClass.REQUEST_BLOCKING, this::runStep);
         private final RecordLoad load = new RecordLoad();
         private final Digest digest;
         private final RecordRewrite rewrite;
+        private final RewriteEstimate estimate;
+        private boolean hasReservation;
         private long reservedBytes;
+
+        /** The partition that counts this job as blocked by disk space. */
+        private @Nullable Partition blockedPartition;
 
         Job(Digest digest, RecordRewrite rewrite) {
             this.digest = digest;
             this.rewrite = rewrite;
+            estimate = new RewriteEstimate(customers, clock, digest, task::wakeTask);
         }
 
         private boolean runStep() {
@@ -103,8 +101,10 @@ public final class Rewriter {
 
         /** Returns false if it must wait. */
         private boolean copyBatch() {
-            if (!tryReserveSpace()
-                    || !hasRoomForBatch()
+            if (!tryReserveSpace()) {
+                return estimate.measureSlice();
+            }
+            if (!hasRoomForBatch()
                     || (!rewrite.hasStarted() && customers.hasImport(digest))
                     || !load.isReady(customers.getStore(), clock, () -> rewrite.tryScan(batchBytes), task::wakeTask)) {
                 return false;
@@ -115,20 +115,31 @@ public final class Rewriter {
 
         /** A rewrite that filled the disk would stop all writes, and could neither end nor free its space. */
         private boolean tryReserveSpace() {
-            if (reservedBytes == 0 && !rewrite.hasStarted()) {
-                long byteCount = estimateSpaceBytes(customers, digest);
-                if (byteCount > health.getRewriteSpaceBytes()) {
-                    return false;
-                }
-                reservedBytes = byteCount;
-                health.addReservedRewriteBytes(byteCount);
+            if (!hasReservation) {
+                long byteCount = estimate.computeSpaceBytes();
+                hasReservation = health.tryReserveRewriteSpace(byteCount);
+                reservedBytes = hasReservation ? byteCount : 0;
+                setBlocked(!hasReservation && estimate.isMeasured());
             }
-            return true;
+            return hasReservation;
+        }
+
+        private void setBlocked(boolean isBlocked) {
+            if (blockedPartition != null && !isBlocked) {
+                blockedPartition.addBlockedRewrites(-1);
+                blockedPartition = null;
+            } else if (blockedPartition == null && isBlocked) {
+                blockedPartition = partitions.find(digest);
+                if (blockedPartition != null) {
+                    blockedPartition.addBlockedRewrites(1);
+                }
+            }
         }
 
         private void releaseSpace() {
-            health.addReservedRewriteBytes(-reservedBytes);
+            health.releaseRewriteSpace(reservedBytes);
             reservedBytes = 0;
+            setBlocked(false);
         }
 
         /** A batch ends with a whole record, of any size. The first one needs only memory, so a full disk holds no small customer. */

@@ -190,9 +190,9 @@ public final class Peer {
         return lastReply.getHasCapacity();
     }
 
-    /** Returns false if the peer is reachable, and has reported less space for the rewrite of a purge than {@code byteCount}. */
+    /** Returns false if the peer has last reported less space for the rewrite of a purge than {@code byteCount}, even if it is down now. */
     public boolean mayHaveRewriteSpace(long byteCount) {
-        return !isReachable() || !lastReply.hasRewriteSpaceBytes() || lastReply.getRewriteSpaceBytes() >= byteCount;
+        return !lastReply.hasRewriteSpaceBytes() || lastReply.getRewriteSpaceBytes() >= byteCount;
     }
 
     public boolean hasStalledWrites() {

@@ -79,6 +79,7 @@ final class Follower {
                 && !state.isRecovering()
                 && !stateMachine.hasDetachedEntries()
                 && !stateMachine.lacksContents(leaderCommitIndex)
+                && !stateMachine.isBlockedByDiskSpace()
                 && !stateMachine.isMerging();
     }
 

@@ -41,6 +41,9 @@ public interface StateMachine {
      */
     boolean lacksContents(long committedIndex);
 
+    /** Returns whether a committed entry of any group of this state machine cannot be applied until the disk has more space. */
+    boolean isBlockedByDiskSpace();
+
     /**
      * Returns null, or an entry to store instead of {@code entry}. That differs only in its payload, is not longer, and
      * shares no bytes with it.

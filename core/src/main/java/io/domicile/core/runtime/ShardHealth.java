@@ -1,5 +1,6 @@
 package io.domicile.core.runtime;
 
+import io.domicile.core.host.SpaceReservations;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -35,6 +36,7 @@ public final class ShardHealth {
     private final WriteAheadLog log;
     private final RecordStore store;
     private final Durability durability;
+    private final SpaceReservations reservations;
     private final long checkpointBytes;
     private final int busyRequestRate;
     private final RefusedReports refusedReports = new RefusedReports();
@@ -46,7 +48,6 @@ public final class ShardHealth {
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
     private long startupMillis;
-    private long reservedRewriteBytes;
     private long maxLogBytes = Long.MAX_VALUE;
     private boolean busy;
     private boolean slow;
@@ -54,11 +55,17 @@ public final class ShardHealth {
     private boolean diskFull;
 
     public ShardHealth(
-            WriteAheadLog log, RecordStore store, Durability durability, long checkpointBytes, int busyRequestRate) {
+            WriteAheadLog log,
+            RecordStore store,
+            Durability durability,
+            SpaceReservations reservations,
+            long checkpointBytes,
+            int busyRequestRate) {
         this.busyRequestRate = busyRequestRate;
         this.log = log;
         this.store = store;
         this.durability = durability;
+        this.reservations = reservations;
         this.checkpointBytes = checkpointBytes;
     }
 
@@ -68,12 +75,15 @@ public final class ShardHealth {
 
     /** Returns the disk space that the rewrites of further purges can take without stopping writes. */
     public long getRewriteSpaceBytes() {
-        return Math.max(0, store.getSpareBytes() - reservedRewriteBytes);
+        return Math.max(0, store.getSpareBytes() - reservations.getReservedBytes());
     }
 
-    /** Reserves disk space for a rewrite, or releases it if {@code byteCount} is negative. */
-    public void addReservedRewriteBytes(long byteCount) {
-        reservedRewriteBytes += byteCount;
+    public boolean tryReserveRewriteSpace(long byteCount) {
+        return reservations.tryReserveBytes(byteCount, store.getSpareBytes());
+    }
+
+    public void releaseRewriteSpace(long byteCount) {
+        reservations.releaseBytes(byteCount);
     }
 
     /** Updates {@link #isDiskFull}, and logs a change. */

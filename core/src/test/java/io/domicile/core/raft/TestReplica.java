@@ -454,6 +454,11 @@ final class TestReplica
     }
 
     @Override
+    public boolean isBlockedByDiskSpace() {
+        return false;
+    }
+
+    @Override
     public boolean lacksContents(long committedIndex) {
         return false;
     }

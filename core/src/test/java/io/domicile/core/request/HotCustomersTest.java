@@ -32,7 +32,7 @@ class HotCustomersTest implements Clock {
         RecordStore cleanStore = (RecordStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {RecordStore.class}, (_, _, _) -> 0L);
         HotCustomers customers = new HotCustomers(
-                ShardSettings.DEFAULT, clock, new ShardHealth(null, cleanStore, null, 1, 1), scheduler);
+                ShardSettings.DEFAULT, clock, new ShardHealth(null, cleanStore, null, null, 1, 1), scheduler);
         Request.Builder write = Request.newBuilder();
         write.getTransactionBuilder().addOperationsBuilder().setType(OperationType.OPERATION_TYPE_ADD);
         if (isDecide) {

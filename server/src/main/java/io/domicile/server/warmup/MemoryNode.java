@@ -9,6 +9,7 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.host.Signer;
+import io.domicile.core.host.SpaceReservations;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -78,6 +79,7 @@ final class MemoryNode implements Network, AutoCloseable {
                         store,
                         scheduler,
                         Volume.getDefaultInstance(),
+                        new SpaceReservations(),
                         new UnusedServices(),
                         storeDisk.openQueue("compute")));
         events.add(() -> shard.start(new UnusedServices()));

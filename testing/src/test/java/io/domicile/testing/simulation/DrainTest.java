@@ -46,6 +46,30 @@ class DrainTest {
         });
     }
 
+    /** The node returns with replicas that have left the map, and cannot open its new ones before those have departed. */
+    @Test
+    void drainedNodeReplacesItsDeadSuccessor() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            node.holdDown(/* losesPower= */ false);
+            startDrain(script, 2);
+            script.waitUntil(() -> isUnlisted(script, node));
+            SimulatedNode successor = script.cluster.listNodes(EU).getLast();
+            successor.holdDown(/* losesPower= */ false);
+            node.release();
+            script.runForMillis(5_000);
+            assertThat(isUnlisted(script, node)).isTrue();
+            assertThat(script.listGroups(node)).isNotEmpty();
+
+            MapEditor editor = new MapEditor(script.cluster, EU);
+            editor.addEdit("resume", false, (topology, _) -> MapEdits.resumeNode(topology, node.machine.name));
+            editor.addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, successor.machine.name));
+
+            script.waitUntil(() -> isUnlisted(script, successor));
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
     @Test
     void drainOverSlowLinksFailsNoWrite() {
         checkDrainOverSlowLinks(45);
@@ -128,6 +152,10 @@ class DrainTest {
         editor.addEdit("add", false, (topology, _) -> MapEdits.addNode(topology, "eu-" + (region + 1), address));
         editor.addEdit("drain", false, (topology, _) -> MapEdits.drainNode(topology, node.machine.name));
         return node;
+    }
+
+    private static boolean isUnlisted(FaultScript script, SimulatedNode node) {
+        return script.cluster.maps.getTopology().listPartitions(node.nodeId).isEmpty();
     }
 
     private static boolean isDrained(FaultScript script, SimulatedNode node) {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.server.admin.JurisdictionHealth;
+import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start holds the untruncated log in memory, so a slow store must not let it grow. */
 class LogSizeTest {
@@ -31,6 +34,24 @@ class LogSizeTest {
             assertThat(script.countLedGroups(follower)).isZero();
             delayCheckpoints(follower, Duration.ZERO);
             script.waitUntilSettled();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A hung store is reported only once writes back up",
+            withExceptions = KnownBugException.class)
+    void statusReportsHungStoreUnderLightLoad() {
+        FaultScript.run(FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes(), CHECKPOINT_BYTES), script -> {
+            assertThat(script.getHealth().listProblems()).isEmpty();
+            delayCheckpoints(script.getNode(EU, 2), Duration.ofMinutes(10));
+
+            IntStream.range(0, 20).forEach(index -> script.write(EU, "key" + index, "v".repeat(7_000)));
+            script.runForMillis(120_000);
+
+            JurisdictionHealth health = script.getHealth();
+            KnownBugException.throwIf(
+                    health.survivesRegionLoss() && health.listProblems().isEmpty(), "status shows no problem");
         });
     }
 

@@ -191,28 +191,6 @@ class PurgeAndHoldTest {
         });
     }
 
-    @Test
-    void returningReplicaStartsNoRewriteThatWouldFillItsDisk() {
-        FaultScript.run(FaultScript.createSettings(4_000, 50_000), script -> {
-            IntStream.range(0, 60).forEach(index -> script.write(EU, "key" + index, "v".repeat(10_000)));
-            script.runForMillis(5_000);
-            SimulatedNode replica = script.getNode(EU, 2);
-            SimulatedDisk disk = replica.getDevice().disk;
-            disk.setCapacityBytes(disk.getUsedBytes() + 450_000);
-            script.runForMillis(2_000);
-            int attempt = startPurge(script);
-            script.runForMillis(500);
-            replica.holdDown(/* losesPower= */ false);
-            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
-            replica.release();
-            script.runForMillis(8_000);
-
-            assertThat(replica.findShard(0).store.hasCapacity()).isTrue();
-            disk.setCapacityBytes(Long.MAX_VALUE);
-            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
-        });
-    }
-
     private static void purgeDeletedRecord() {
         Topology topology = FeedConsumer.enableFeeds(ScaleSimulation.createTopology(1, 2), 900);
         FaultScript.runWithoutCustomer(topology, ShardSettings.DEFAULT, script -> {

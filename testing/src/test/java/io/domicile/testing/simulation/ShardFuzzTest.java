@@ -13,6 +13,7 @@ import io.domicile.core.host.Host;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.host.SpaceReservations;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
@@ -208,6 +209,7 @@ class ShardFuzzTest {
                         new SegmentStoreSettings(1 << 18, 4_096, 512, 16_384, 4, 1 << 20, 32_768)),
                 Scheduler.createUnpaced(),
                 SimulatedSigner.IN_PLACE_VOLUME,
+                new SpaceReservations(),
                 new SimulatedSigner("node-" + nodeId),
                 openDirectory(disk, "signing", nodeId).openQueue("signing"));
         ShardIdentity identity = new ShardIdentity(TOPOLOGY, nodeId, 0, random.nextLong(), false, List.of());

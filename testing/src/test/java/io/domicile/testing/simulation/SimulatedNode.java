@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import io.domicile.core.host.DiskListener;
 import io.domicile.core.host.ShardIdentity;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.host.SpaceReservations;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Request;
@@ -76,6 +77,9 @@ final class SimulatedNode implements DiskListener {
 
     /** A shard has asked for that confirmation. */
     boolean hasRefusedFounding;
+
+    /** Those of the running process. */
+    SpaceReservations spaceReservations;
 
     private final Cluster cluster;
     private final Environment environment;
@@ -371,6 +375,7 @@ final class SimulatedNode implements DiskListener {
                     logSettings,
                     topology.shardCount(),
                     CommitCycle.SINGLE_COMMITS);
+            spaceReservations = new SpaceReservations();
             for (int index = 0; index < topology.shardCount(); index++) {
                 ShardIdentity identity = new ShardIdentity(
                         topology, nodeId, index, device.diskId, untrusted, List.copyOf(retiredDiskIds));

@@ -125,6 +125,7 @@ final class SimulatedShard implements Network {
                 store,
                 scheduler,
                 machine.signer.volume,
+                node.spaceReservations,
                 machine.signer,
                 openDirectory("signing-" + index).openQueue("signing"));
         shard = new Shard(identity, node.shardSettings, host);
