@@ -5,6 +5,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.PartitionProgress;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CustomerUpdate {
     private final Repository repository;
     private final Digest digest;
+    private final CustomerHeader presentHeader;
     private final PartitionProgress progress;
     private final int incarnation;
     private final StoredHeader previous;
@@ -30,9 +32,10 @@ final class CustomerUpdate {
     private long lastChangeTime;
     private long lastWriteTime;
 
-    private CustomerUpdate(Repository repository, Digest digest, PartitionProgress progress) {
+    private CustomerUpdate(Repository repository, DigestHeader source, PartitionProgress progress) {
         this.repository = repository;
-        this.digest = digest;
+        digest = getDigest(source);
+        presentHeader = source.getHeader();
         this.progress = progress;
         incarnation = progress.getPosition().getIncarnation();
         previous = repository.readHeader(digest);
@@ -51,7 +54,7 @@ final class CustomerUpdate {
             DigestHeader source,
             List<ChangeEvent> events,
             boolean isRepair) {
-        CustomerUpdate update = new CustomerUpdate(repository, getDigest(source), progress);
+        CustomerUpdate update = new CustomerUpdate(repository, source, progress);
         if (update.previous.fences(update.incarnation, source.getHeader())) {
             return false;
         }
@@ -88,7 +91,7 @@ final class CustomerUpdate {
     }
 
     private void addChange(ChangeEvent change) {
-        addVersions(change);
+        change.getMutationsList().forEach(mutation -> addVersion(change, mutation, change.getTime()));
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
             lastWriteTime = change.getTime();
@@ -109,7 +112,7 @@ final class CustomerUpdate {
             // An erasure has removed the earlier pages.
             return;
         }
-        addVersions(omitLaterRecords(page));
+        addSnapshotVersions(page);
         if (page.getLast()) {
             BackupChain chain = list.removeLast();
             list.add(chain.toBuilder()
@@ -122,18 +125,16 @@ final class CustomerUpdate {
     }
 
     /**
-     * A snapshot has the present system records. Its time can be inside the previous chain, whose states must not get the
-     * idempotency keys of later writes. The changes supply those.
+     * A snapshot has the present system records, and its time can be inside the previous chain, whose states must not get the
+     * idempotency keys of later writes. A record that may be later than the snapshot therefore gets the time of the present header,
+     * which the snapshot's {@code complete_time} includes. It cannot be omitted: an earlier result without a write has such a version too.
      */
-    private ChangeEvent omitLaterRecords(ChangeEvent page) {
-        long presentVersion = header.source().getVersion();
-        return page.toBuilder()
-                .clearMutations()
-                .addAllMutations(page.getMutationsList().stream()
-                        .filter(record ->
-                                record.getVersion() <= page.getVersion() || record.getVersion() > presentVersion)
-                        .toList())
-                .build();
+    private void addSnapshotVersions(ChangeEvent page) {
+        boolean hasLaterWrite = presentHeader.getVersion() > page.getVersion();
+        for (StoredRecord record : page.getMutationsList()) {
+            boolean mayBeLater = hasLaterWrite && record.getVersion() > page.getVersion();
+            addVersion(page, record, mayBeLater ? presentHeader.getCommitTime() : page.getTime());
+        }
     }
 
     /** A later chain is from before a crash, and the feed will send its successor. One of the same time is continued. */
@@ -179,12 +180,9 @@ final class CustomerUpdate {
         return Math.max(lastChangeTime, continuesCustomer ? window.getCustomerTime() : 0);
     }
 
-    private void addVersions(ChangeEvent event) {
-        Stamp stamp = new Stamp(incarnation, event.getTime());
-        for (StoredRecord mutation : event.getMutationsList()) {
-            long version = mutation.getVersion() != 0 ? mutation.getVersion() : event.getVersion();
-            mutations.add(Versions.encodeMutation(mutation, version, stamp));
-        }
+    private void addVersion(ChangeEvent event, StoredRecord mutation, long time) {
+        long version = mutation.getVersion() != 0 ? mutation.getVersion() : event.getVersion();
+        mutations.add(Versions.encodeMutation(mutation, version, new Stamp(incarnation, time)));
     }
 
     private List<BackupChain> loadChains() {

@@ -313,6 +313,10 @@ class BackupHistoryTest {
             awaitNewRestorePoint(script, agent);
             agent.stop(false);
             script.write(EU, "key", "new");
+            // Its result has the version of the next write.
+            script.call(
+                    EU,
+                    new KeyedRequests(Markers.createContentsMarker(0) + "r", () -> 0).addKey(script.createRehome(0)));
             long writeTime = script.cluster
                     .monitor
                     .getTracker(script.customer)
@@ -335,8 +339,8 @@ class BackupHistoryTest {
             awaitNewRestorePoint(script, agent);
 
             assertThat(countIdempotencyKeys(agent.readCustomer(script.customer.digest(), writeTime)))
-                    .isZero();
-            assertThat(countIdempotencyKeys(readNewest(script, agent))).isOne();
+                    .isOne();
+            assertThat(countIdempotencyKeys(readNewest(script, agent))).isEqualTo(2);
         });
     }
 
