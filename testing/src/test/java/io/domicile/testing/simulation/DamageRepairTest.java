@@ -418,7 +418,7 @@ class DamageRepairTest {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             sendKeyedPut(script, "other", "dropped");
 
-            restoreFromExport(script, 1_000);
+            restoreFromExport(script, 1L << 60);
 
             assertThat(sendKeyedPut(script, "other", "dropped").getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
