@@ -313,10 +313,13 @@ class BackupHistoryTest {
             awaitNewRestorePoint(script, agent);
             agent.stop(false);
             script.write(EU, "key", "new");
-            // Its result has the version of the next write.
-            script.call(
-                    EU,
-                    new KeyedRequests(Markers.createContentsMarker(0) + "r", () -> 0).addKey(script.createRehome(0)));
+            // The result of a failed condition has the version of the next write.
+            for (String suffix : List.of("a", "b")) {
+                Request declined =
+                        script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_DELETE, "key")
+                                .setIfAbsent(true));
+                script.call(EU, new KeyedRequests(Markers.createContentsMarker(0) + suffix, () -> 0).addKey(declined));
+            }
             long writeTime = script.cluster
                     .monitor
                     .getTracker(script.customer)
@@ -339,8 +342,8 @@ class BackupHistoryTest {
             awaitNewRestorePoint(script, agent);
 
             assertThat(countIdempotencyKeys(agent.readCustomer(script.customer.digest(), writeTime)))
-                    .isOne();
-            assertThat(countIdempotencyKeys(readNewest(script, agent))).isEqualTo(2);
+                    .isEqualTo(2);
+            assertThat(countIdempotencyKeys(readNewest(script, agent))).isEqualTo(3);
         });
     }
 

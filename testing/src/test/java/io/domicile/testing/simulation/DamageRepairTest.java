@@ -408,6 +408,7 @@ class DamageRepairTest {
             assertThat(List.of(
                             sendKeyedPut(script, "large", "possibly entered into the file"),
                             sendKeyedPut(script, "other", "possibly deleted")))
+                    .allMatch(Response::hasFailure)
                     .map(response -> response.getFailure().getCode())
                     .containsOnly(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
@@ -420,7 +421,9 @@ class DamageRepairTest {
 
             restoreFromExport(script, 1L << 60);
 
-            assertThat(sendKeyedPut(script, "other", "dropped").getFailure().getCode())
+            assertThat(sendKeyedPut(script, "other", "dropped"))
+                    .matches(Response::hasFailure)
+                    .extracting(response -> response.getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
     }
