@@ -9,12 +9,22 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the agent of a seed among {@code backups}, which is not empty. */
 record SeedSource(Topology topology, List<Topology.Backup> backups, CredentialFiles files) {
+    /**
+     * What an agent has of the seed's time.
+     *
+     * @param knownCount the exact customers, and those who were created or arrived later, whom an agent that has stopped lacks
+     * @param exactCount includes those who have left
+     */
+    private record Candidate(Topology.Backup backup, long knownCount, long exactCount, long restorePoint) {}
+
     /** With null, it is the agent with the newest restore point. */
     BackupClient connectAgent(@Nullable Long time) {
         Topology.Backup best = time == null || backups.size() == 1 ? null : findMostExactAgent(time);
@@ -28,25 +38,25 @@ record SeedSource(Topology topology, List<Topology.Backup> backups, CredentialFi
 
     /** An agent that has caught up after an absence covers {@code time} again, but can have gaps. Returns null if none has that time. */
     private Topology.@Nullable Backup findMostExactAgent(long time) {
-        Topology.Backup best = null;
-        long leastCount = Long.MAX_VALUE;
-        for (Iterator<Topology.Backup> candidates = backups.iterator(); candidates.hasNext() && leastCount > 0; ) {
-            Topology.Backup backup = candidates.next();
+        List<Candidate> candidates = new ArrayList<>();
+        for (Topology.Backup backup : backups) {
             try (BackupClient client = new BackupClient(topology, backup, files)) {
-                long count = countInexactCustomers(client, time);
-                if (count < leastCount) {
-                    best = backup;
-                    leastCount = count;
-                }
+                candidates.add(countCustomers(backup, client, time));
             } catch (CommandException _) {
                 // It is down, or lacks the time. If all are, the selection reports that.
             }
         }
-        return best;
+        return candidates.stream()
+                .max(Comparator.comparingLong(Candidate::knownCount)
+                        .thenComparingLong(Candidate::exactCount)
+                        .thenComparingLong(Candidate::restorePoint))
+                .map(Candidate::backup)
+                .orElse(null);
     }
 
-    private long countInexactCustomers(BackupClient client, long time) {
-        long count = 0;
+    private Candidate countCustomers(Topology.Backup backup, BackupClient client, long time) {
+        long knownCount = 0;
+        long exactCount = 0;
         for (int partition = 0; partition < topology.partitionCount(); partition++) {
             Iterator<BackupCustomer> parts = client.readCustomers(
                     createQuery(topology.getFirstDigest(partition), topology.getLastDigest(partition), time)
@@ -54,14 +64,16 @@ record SeedSource(Topology topology, List<Topology.Backup> backups, CredentialFi
                             .build());
             while (parts.hasNext()) {
                 BackupCustomer part = parts.next();
-                if (part.getFirst()
-                        && part.getMatch() != BackupMatch.BACKUP_MATCH_EXACT
-                        && Customers.isResident(part.getHeader().getPlacement())) {
-                    count++;
+                boolean isExact = part.getMatch() == BackupMatch.BACKUP_MATCH_EXACT
+                        || !Customers.isResident(part.getHeader().getPlacement());
+                if (part.getFirst()) {
+                    knownCount += isExact || part.getMatch() == BackupMatch.BACKUP_MATCH_LATER ? 1 : 0;
+                    exactCount += isExact ? 1 : 0;
                 }
             }
         }
-        return count;
+        return new Candidate(
+                backup, knownCount, exactCount, client.fetchReport().getRestorePoint());
     }
 
     static BackupQuery.Builder createQuery(Digest first, Digest last, long time) {

@@ -41,9 +41,9 @@ final class BackupResults {
     void visitResults(Consumer<StoredRecord> visitor) throws IOException {
         results.visitRecords(record -> {
             Response response = StoredResults.decodeResponse(record);
-            boolean isRestored = response.hasTransaction()
+            boolean isRestored = response.hasTransaction() || ResultKeys.isMarker(Slice.copyOf(record.getKey()))
                     ? restores == null || !UndoneWrites.isUndone(Slice.copyOf(restores.getValue()), record.getVersion())
-                    : response.hasFailure() || ResultKeys.isMarker(Slice.copyOf(record.getKey()));
+                    : response.hasFailure();
             if (isRestored) {
                 visitor.accept(
                         record.getValue().size() > Limits.MAX_VALUE_BYTES

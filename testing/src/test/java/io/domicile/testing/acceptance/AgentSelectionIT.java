@@ -32,8 +32,11 @@ class AgentSelectionIT {
                         "--memory-mib=256")
                 .requireSuccess();
         CLUSTER.startAllNodes();
-        CLUSTER.runCommand("backup", "create", "--region=eu-1", "--agent=eu-backup-0")
+        CLUSTER.runCommand("backup", "create", "--region=eu-1", "--agent=second")
                 .requireSuccess();
+        String earlyTime = CLUSTER.runForJson("backup", "create", "--region=eu-1", "--agent=eu-backup-0")
+                .required("restore_point")
+                .asText();
         CLUSTER.runLocal("kill", "eu-backup-0");
         new Curl(CLUSTER, "eu-1", "app").createCustomer("eu:late");
         CLUSTER.runCommand("backup", "create", "--region=eu-1").requireSuccess();
@@ -55,5 +58,14 @@ class AgentSelectionIT {
                 CommandResult.runInProcess(seed).requireSuccess().stdout());
         assertThat(result.required("agent").asText()).isEqualTo("second");
         assertThat(result.required("customer_count").asInt()).isOne();
+
+        CommandFiles.clearDirectory(Path.of(CLUSTER.getNodeField("eu-1", "data_directory")));
+        JsonNode earlyResult = ClusterExtension.MAPPER.readTree(
+                CommandResult.runInProcess(seed[0], seed[1], seed[2], seed[3], "--at=" + earlyTime)
+                        .requireSuccess()
+                        .stdout());
+        assertThat(earlyResult.required("later_customer_count").asInt())
+                .as("%s", earlyResult)
+                .isOne();
     }
 }
