@@ -102,3 +102,21 @@ each load, and a follower decodes a whole header once only for its generation.
 
 `GapCopies` ran streams for each partition every 50 ms, in 0.3.0 too, and now returns at once without held changes. That gain
 was not measured, and is expected to be far below the noise.
+
+## 0.5.0
+
+`bank` ran as in "The full run" of `docs/performance.md`: 500,000 customers at 200,000 operations/s for 300 s, with its region loss. The nodes had 20 cores of an
+otherwise idle 32-core virtual machine, and the generator 11. No run had a violation or a miss. Fixes after `2b9c07ce` are not measured, and this workload has no
+transaction across customers, no feed and no backup agent.
+
+| Commit | Result | Server µs per operation | Write p99, ms | Write p99.9, ms | Read p99, ms | Longest write outage, ms | `done` p99, s |
+|---|---|---|---|---|---|---|---|
+| `a02a399a` | Failed the read and write p99 | 74.2 | 12.5 | 29.3 | 2.4 | 515 | 2.95 |
+| `2b9c07ce` | Passed | 72.2 | 6.6 | 28.2 | 1.7 | 550 | 2.97 |
+| `a02a399a` | Passed | 72.4 | 4.5 | 13.6 | 1.7 | 500 | 2.93 |
+| `2b9c07ce` | Passed | 72.9 | 7.7 | 29.6 | 1.7 | 539 | 2.93 |
+| `a02a399a` | Passed | 72.6 | 5.5 | 17.0 | 1.7 | 500 | 2.93 |
+| `2b9c07ce` | Passed | 73.7 | 6.0 | 19.2 | 1.9 | 503 | 2.95 |
+
+CPU time is unchanged. The write tail may have risen: every run of 0.5.0 has a higher write p99 and p99.9 than both passing runs of 0.4.0. Three runs each cannot
+settle that. The failure of the first run was not explained.
