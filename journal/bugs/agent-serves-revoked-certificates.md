@@ -15,5 +15,7 @@ because `backup seed` runs then. If the nodes refuse its certificate, it serves 
 **Cost.** The agent makes one handshake per node every 10 s. After a restart without any node, `backup verify` is `unavailable`. An agent that outlives its
 region must be replaced, which discards its history. A node that was removed while the agent was down can still seed from it while no node answers.
 
+**Open.** A node on an empty disk counts as a region, because a client's handshake does not say whether the node has a trusted replica (`OutdatedMapAgentIT`).
+
 **Test.** `BackupAccessIT.restartedAgentServesOnlyNodesUntilItKnowsTheRevocations`, `agentThatTheNodesRefuseServesNobody` and
 `MapEditsTest.refusesReplacementOfRegionWithActiveBackupAgent`.

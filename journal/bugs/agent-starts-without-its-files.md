@@ -14,7 +14,10 @@ It is a file of its own, because 0.4.0 refuses a label with another field. It is
 A model that tested this found two gaps. Without that file, as after an upgrade, one missing store counted as new; now a segment in any store requires all. A segment of full
 size with a zeroed footer left the marker `damaged` behind; a refused start now removes the marker that it has created.
 
-**Cost.** After a move, the operator must destroy the old volume and delete that file; no receipt records this. A move, or the absence of all stores, that is missed at the first start of
+A third model found that the search for segments failed at an unreadable `lost+found`, and that deleting `first-start.json`, which was the first way to confirm a move, let
+an agent without any store start empty. The search now lists only the stores, and the confirmation is a file of its own.
+
+**Cost.** After a move, the operator must destroy the old volume and create `former-volume-destroyed`; no receipt records this. A move, or the absence of all stores, that is missed at the first start of
 this version stays unnoticed, as does one where the agent cannot write to its own directory.
 
-**Test.** `BackupStartIT.refusesToStartWithoutAStore`, `refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded`, the `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.
+**Test.** `BackupStartIT.looksForSegmentsOnlyInItsStores`, `BackupStartIT.refusesToStartWithoutAStore`, `refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded`, the `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.

@@ -71,6 +71,11 @@ public record AgentFiles(Path directory) {
         return directory.resolve("cluster.json");
     }
 
+    /** The operator creates it to attest that the volume from which the repository was moved is destroyed. */
+    Path getMoveConfirmationFile() {
+        return directory.resolve("former-volume-destroyed");
+    }
+
     Path getFirstStartFile() {
         return directory.resolve("first-start.json");
     }

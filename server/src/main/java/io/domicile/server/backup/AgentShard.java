@@ -22,6 +22,7 @@ import io.domicile.server.memory.ShardMemory;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.segment.SegmentStore;
+import io.domicile.storage.segment.file.ManifestFiles;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -71,6 +72,10 @@ final class AgentShard implements ClusterAccess {
         Path directory = Files.createDirectories(files.findStoreDirectory(index));
         FileDisk.syncDirectory(files.findDataDirectory());
         Disk disk = new FileDisk(directory, this::execute, fatalErrorHandler);
+        // A store writes its manifest only with its first segment, and the next start requires one.
+        if (!ManifestFiles.createIfAbsent(disk)) {
+            throw new IOException(directory + ": no space is left for the manifest of a new store");
+        }
         SegmentStoreSettings storeSettings = memory.createStoreSettings();
         shard = new BackupShard(
                 new AgentSettings(

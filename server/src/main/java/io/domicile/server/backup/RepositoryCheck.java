@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +27,7 @@ record RepositoryCheck(AgentFiles files) {
     /** Throws an {@link IllegalArgumentException} for the operator, and changes nothing. */
     void requireOriginalFiles(int shardCount) throws IOException {
         boolean isRecorded = Files.exists(files.getFirstStartFile());
-        boolean hasStarted = isRecorded || hasSegments();
+        boolean hasStarted = isRecorded || hasSegments(shardCount);
         for (int index = 0; index < shardCount; index++) {
             Path store = files.findStoreDirectory(index);
             Optional<Path> missingFile = Files.isDirectory(store)
@@ -42,19 +41,21 @@ record RepositoryCheck(AgentFiles files) {
             }
         }
         if (isRecorded
+                && !Files.exists(files.getMoveConfirmationFile())
                 && !AgentFiles.readJson(files.getFirstStartFile(), FirstStart.class)
                         .equals(describeLabel())) {
             throw new IllegalArgumentException(files.findDataDirectory()
                     + " is a copy, or was moved from another volume, whose blocks no erasure would reach; destroy that volume or its key,"
-                    + " and then delete " + files.getFirstStartFile());
+                    + " and then run: touch " + files.getMoveConfirmationFile());
         }
     }
 
     /** Call it once every store exists. */
     void recordFirstStart() {
         try {
-            if (!Files.exists(files.getFirstStartFile())) {
+            if (!Files.exists(files.getFirstStartFile()) || Files.exists(files.getMoveConfirmationFile())) {
                 DataDirectory.replaceFile(files.getFirstStartFile(), StrictJson.encodeIndented(describeLabel()));
+                Files.deleteIfExists(files.getMoveConfirmationFile());
             }
         } catch (IOException e) {
             // A full volume must not stop the erasures.
@@ -63,13 +64,16 @@ record RepositoryCheck(AgentFiles files) {
     }
 
     /** No store has a segment before all stores exist. */
-    private boolean hasSegments() throws IOException {
-        try (Stream<Path> segments = Files.find(
-                files.findDataDirectory().toRealPath(),
-                2,
-                (path, _) -> SegmentFiles.parseSlot(String.valueOf(path.getFileName())) >= 0)) {
-            return segments.findAny().isPresent();
+    private boolean hasSegments(int shardCount) throws IOException {
+        for (int index = 0; index < shardCount; index++) {
+            Path store = files.findStoreDirectory(index);
+            if (Files.isDirectory(store)
+                    && FileDisk.openReadOnly(store).listFiles().stream()
+                            .anyMatch(name -> SegmentFiles.parseSlot(name) >= 0)) {
+                return true;
+            }
         }
+        return false;
     }
 
     private FirstStart describeLabel() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.cli.local.LocalOptions;
 import io.domicile.testing.harness.DataFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,6 +81,49 @@ class BackupStartIT {
         assertRefusedWithout(List.of(store.resolve("manifest-a"), store.resolve("manifest-b")));
     }
 
+    /** A service user cannot read {@code lost+found}, and root can, so the test shows that its files do not count. */
+    @Test
+    void looksForSegmentsOnlyInItsStores() throws IOException {
+        CLUSTER.runCommand(
+                        "backup",
+                        "add",
+                        "new",
+                        "--region=us-1",
+                        "--host=127.0.0.1",
+                        "--port=" + LocalOptions.createOnFreePorts(1, true).basePort(),
+                        "--memory-mib=256")
+                .requireSuccess();
+        Files.createFile(Files.createDirectory(agentDirectory.resolveSibling("new/data/lost+found"))
+                .resolve("segment-0"));
+
+        CLUSTER.runLocal("restart", "new");
+
+        CLUSTER.runCommand("backup", "create", "--region=us-1").requireSuccess();
+    }
+
+    /** Without a running node, the agent has nothing to store. */
+    @Test
+    void restartsBeforeItsFirstCheckpoint() {
+        CLUSTER.runCommand(
+                        "backup",
+                        "add",
+                        "empty",
+                        "--region=br-1",
+                        "--host=127.0.0.1",
+                        "--port=" + LocalOptions.createOnFreePorts(1, true).basePort(),
+                        "--memory-mib=256")
+                .requireSuccess();
+        List<String> regions = List.of("br-1", "br-2", "br-3");
+        regions.forEach(region -> CLUSTER.runLocal("kill", region));
+        CLUSTER.runLocal("restart", "empty");
+        CLUSTER.runLocal("kill", "empty");
+        regions.forEach(region -> CLUSTER.runLocal("restart", region));
+
+        CLUSTER.runLocal("restart", "empty");
+
+        CLUSTER.runCommand("backup", "create", "--region=br-1").requireSuccess();
+    }
+
     @Test
     void startsOnACopyOnlyOnceTheOriginalIsDestroyed() throws IOException {
         DataFiles.replaceDirectory(agentDirectory.resolve("data"), directory);
@@ -87,8 +131,9 @@ class BackupStartIT {
 
         assertThat(CLUSTER.runCommand("local", "restart", AGENT).stderr()).contains("is a copy", "destroy");
 
-        Files.delete(agentDirectory.resolve("first-start.json"));
-        assertAgentRestores();
+        Files.createFile(agentDirectory.resolve("former-volume-destroyed"));
+        assertRefusedWithout(List.of(agentDirectory.resolve("data/store-0"), agentDirectory.resolve("data/store-1")));
+        assertThat(agentDirectory.resolve("former-volume-destroyed")).doesNotExist();
     }
 
     @Test

@@ -77,6 +77,12 @@ public final class ManifestFiles {
         return newest;
     }
 
+    /** Writes an empty manifest unless a valid one exists. Returns false if the disk is full. */
+    public static boolean createIfAbsent(Disk disk) {
+        ManifestFiles files = new ManifestFiles(disk);
+        return files.readManifest(disk.listFiles()) != null || files.reserveSpace(0);
+    }
+
     /** Returns whether a copy is missing or too short. A torn commit would then lose the only one. */
     boolean lacksCopy() {
         return pendingRepair != null;
