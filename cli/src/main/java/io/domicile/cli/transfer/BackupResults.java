@@ -41,7 +41,7 @@ final class BackupResults {
     void visitResults(Consumer<StoredRecord> visitor) throws IOException {
         results.visitRecords(record -> {
             Response response = StoredResults.decodeResponse(record);
-            boolean isRestored = response.hasTransaction() || ResultKeys.isMarker(Slice.copyOf(record.getKey()))
+            boolean isRestored = (response.hasTransaction() || ResultKeys.isMarker(Slice.copyOf(record.getKey())))
                     ? restores == null || !UndoneWrites.isUndone(Slice.copyOf(restores.getValue()), record.getVersion())
                     : response.hasFailure();
             if (isRestored) {
