@@ -68,7 +68,9 @@ final class OperatorCommands {
         }
         if (request.hasExchangeErasures()) {
             responder.accept(Response.newBuilder()
-                    .setBackupErasures(driver.getBackupInbox().exchangeErasures(request.getExchangeErasures())));
+                    .setBackupErasures(
+                            driver.getBackupInbox().exchangeErasures(request.getExchangeErasures()).toBuilder()
+                                    .addAllRetiredDisks(holders.listRetiredNodeDisks())));
             return;
         }
         Response.Builder answer = runCommand(request, role);

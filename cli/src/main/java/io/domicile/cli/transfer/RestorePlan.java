@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.Move;
 import io.domicile.client.OperatorCalls;
+import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.Operation;
@@ -72,7 +76,33 @@ final class RestorePlan implements Closeable {
     }
 
     Effect previewRestore(BackupReader.State backup) throws IOException {
-        return visitDifferences(backup, _ -> {});
+        Effect effect = visitDifferences(backup, _ -> {});
+        if (!effect.changesNothing() || effect.undoneWriteCount() > 0) {
+            requireNoMove(backup.summary());
+        }
+        return effect;
+    }
+
+    /** The nodes refuse too, but only after other customers of the command may have been restored. */
+    private void requireNoMove(BackupCustomer summary) {
+        Digest digest = client.computeDigest(customerId);
+        var move = Moves.findUndecided(summary.getHeader().getPlacement());
+        if (move != null && isUndecided(new MoveId(digest, move.getAttempt()))) {
+            throw new DomicileException(ErrorCode.MOVE_IN_PROGRESS, Moves.describeRestoreRefusal(digest, move));
+        }
+    }
+
+    /** The header of an agent can be outdated, and a recovery can have lost its move. */
+    private boolean isUndecided(MoveId moveId) {
+        try {
+            Move.State state = client.asBlocking().getMove(moveId.toString()).state();
+            return state == Move.State.COPYING || state == Move.State.CUTTING_OVER;
+        } catch (DomicileException e) {
+            if (e.isRetryable()) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Up to one part's size, the restore is one change. Beyond that, the customer is refused from the first part to the last. */

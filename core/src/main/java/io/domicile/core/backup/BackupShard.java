@@ -111,6 +111,7 @@ public final class BackupShard {
                 this::createReport,
                 this::forgetKeys,
                 rewriter::requestRewrite);
+        erasures.getRetiredDisks().addAll(writtenState.getRetiredDisksList());
     }
 
     /** The host calls it about every 10 ms. */
@@ -187,7 +188,12 @@ public final class BackupShard {
             throw new BackupException(
                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "the query has an empty range or a malformed position");
         }
-        return new RepositoryReader(repository, query, progress, settings.pageBytes()).readPage(last);
+        BackupPage page = new RepositoryReader(repository, query, progress, settings.pageBytes()).readPage(last);
+        return query.getIsForSeed()
+                ? page.toBuilder()
+                        .addAllRetiredDisks(erasures.getRetiredDisks())
+                        .build()
+                : page;
     }
 
     /** Reads every byte of the repository. */
@@ -265,7 +271,7 @@ public final class BackupShard {
         RepositoryState.Builder state =
                 RepositoryState.newBuilder().setReconciledIncarnation(forgottenCustomers.getReconciledIncarnation());
         followers.values().forEach(follower -> state.addPartitions(follower.exportProgress()));
-        cleaning.exportState(state);
+        cleaning.exportState(state.addAllRetiredDisks(erasures.getRetiredDisks()));
         isCheckpointing = true;
         store.checkpoint(() -> {
             isCheckpointing = false;

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.ExchangeErasures;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Volume;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +62,7 @@ final class ErasurePoller {
     private final Map<Integer, NodeState> nodesById = new HashMap<>();
     private final Set<Job> openJobs = new HashSet<>();
     private final Map<Job, Runnable> deferredPurges = new LinkedHashMap<>();
+    private final Set<Holder> retiredDisks = new LinkedHashSet<>();
     private List<Job> unpurgedJobs = new ArrayList<>();
 
     /** The erasure count when the last purge started. It is -1 at first, because a crash may have interrupted a purge. */
@@ -96,6 +99,11 @@ final class ErasurePoller {
 
     boolean isRetired() {
         return isRetired;
+    }
+
+    /** Returns the modifiable set of the nodes' disks that are known to be retired. */
+    Set<Holder> getRetiredDisks() {
+        return retiredDisks;
     }
 
     /** Returns up to which {@link Repository#getErasureCount} no file has a byte left. */
@@ -139,6 +147,7 @@ final class ErasurePoller {
                 nodeId, Request.newBuilder().setExchangeErasures(exchange).build(), response -> {
                     BackupErasures erasures = response.getBackupErasures();
                     isRetired |= erasures.getIsRetired();
+                    retiredDisks.addAll(erasures.getRetiredDisksList());
                     if (erasures.getMapVersion() > getMap().version()) {
                         cluster.refreshTopology(nodeId);
                     }

@@ -181,7 +181,7 @@ final class RepositoryReader {
     }
 
     /** Selects the first version of each key that is not after the end of a position. */
-    private static final class VersionScan {
+    private final class VersionScan {
         private final Stamp start;
         private final Stamp end;
         private final Slice endKey;
@@ -218,7 +218,7 @@ final class RepositoryReader {
                 hasSelected = true;
                 customer.addRecords(undecided);
             }
-            if (hasSelected || end.isBefore(stamp)) {
+            if (hasSelected || (end.isBefore(stamp) && !(query.getIsForSeed() && prefix.equals(Versions.HOLDS)))) {
                 return ++skippedCount < MAX_SKIPPED_VERSIONS;
             }
             hasSelected = true;

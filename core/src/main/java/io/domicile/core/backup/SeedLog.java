@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.Trust;
 import io.domicile.protocol.wire.Voter;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
@@ -80,7 +81,8 @@ final class SeedLog {
     }
 
     /** Gives the three groups of a partition an empty log. {@code local} is one of its {@code replicas}. */
-    void appendGroups(int partition, Topology.Replica local, List<Topology.Replica> replicas) {
+    void appendGroups(
+            int partition, Topology.Replica local, List<Topology.Replica> replicas, Collection<Holder> retiredDisks) {
         LogBase.Builder base =
                 LogBase.newBuilder().setIndex(BASE_INDEX).setTerm(BASE_TERM).setReset(true);
         base.getMembershipBuilder().setVersion(1);
@@ -94,6 +96,7 @@ final class SeedLog {
             // Disk 0 is the placeholder for all earlier disks of the node.
             base.addHolders(Holder.newBuilder().setNodeId(voter.nodeId()));
         }
+        base.addAllHolders(retiredDisks);
         for (int home = 0; home < Topology.REGION_COUNT; home++) {
             LogRecord.Builder record = LogRecord.newBuilder()
                     .setPartition(partition)

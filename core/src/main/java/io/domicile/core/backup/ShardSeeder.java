@@ -11,11 +11,14 @@ import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Holder;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +85,7 @@ public final class ShardSeeder {
     private final Map<Integer, Topology.Replica> replicasByPartition = new LinkedHashMap<>();
     private final ArrayDeque<BackupQuery> queries = new ArrayDeque<>();
     private final ArrayDeque<OpenRequest> openRequests = new ArrayDeque<>();
+    private final Set<Holder> retiredDisks = new LinkedHashSet<>();
     private final long[] countsByMatch = new long[BackupMatch.values().length];
     private Phase phase = Phase.NEW;
     private boolean isCheckpointing;
@@ -135,6 +139,7 @@ public final class ShardSeeder {
                 .setLastDigestLow(last.low())
                 .setIncludesSystemRecords(true)
                 .setReplacesUnreadableCustomers(true)
+                .setIsForSeed(true)
                 .build();
     }
 
@@ -183,6 +188,7 @@ public final class ShardSeeder {
         OpenRequest request = openRequests.remove();
         BackupPage page = request.answer.get();
         Supplier<BackupPage> nextAnswer = page.hasNext() ? backup.requestPage(page.getNext()) : null;
+        retiredDisks.addAll(page.getRetiredDisksList());
         OpenCustomer customer = request.customer;
         for (BackupCustomer part : page.getCustomersList()) {
             if (part.getFirst() && customer != null) {
@@ -234,8 +240,8 @@ public final class ShardSeeder {
     private Progress logGroups() {
         log.appendMark(highestIncarnation);
         log.appendCommit(hybridTime);
-        replicasByPartition.forEach(
-                (partition, replica) -> log.appendGroups(partition, replica, topology.listReplicas(map, partition)));
+        replicasByPartition.forEach((partition, replica) ->
+                log.appendGroups(partition, replica, topology.listReplicas(map, partition), retiredDisks));
         phase = Phase.LOGGED;
         return Progress.ADVANCED;
     }

@@ -33,11 +33,18 @@ final class Versions {
     private static final int TERMINATOR_BYTES = 2;
 
     /** The prefix of the versions of {@link SystemKeys#RESTORES}. */
-    static final ByteString RESTORES = getPrefix(Slice.copyOf(
-            encodeMutation(StoredRecord.newBuilder().setKey(SystemKeys.RESTORES).build(), 0, new Stamp(0, 0))
-                    .getKey()));
+    static final ByteString RESTORES = createPrefix(SystemKeys.RESTORES);
+
+    /** The prefix of the versions of {@link SystemKeys#HOLDS}. */
+    static final ByteString HOLDS = createPrefix(SystemKeys.HOLDS);
 
     private Versions() {}
+
+    private static ByteString createPrefix(ByteString key) {
+        StoredRecord mutation = StoredRecord.newBuilder().setKey(key).build();
+        return getPrefix(
+                Slice.copyOf(encodeMutation(mutation, 0, new Stamp(0, 0)).getKey()));
+    }
 
     /** {@code version} is that of the mutated record. */
     static StoredRecord encodeMutation(StoredRecord mutation, long version, Stamp stamp) {

@@ -1,6 +1,8 @@
 package io.domicile.core.customer;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
@@ -75,6 +77,12 @@ public final class Moves {
             }
         }
         return null;
+    }
+
+    /** Returns the detail of the refusal of a restore from a backup during the {@code undecided} move. */
+    public static String describeRestoreRefusal(Digest digest, Move undecided) {
+        return "the customer cannot be restored during %s %s; wait for its end, or abort it with 'move abort'"
+                .formatted(undecided.getPurge() ? "purge" : "move", new MoveId(digest, undecided.getAttempt()));
     }
 
     /** Makes {@code change} set {@code placement}, with {@code move} added or replaced. */

@@ -117,6 +117,14 @@ public final class HolderRegistry {
         return List.copyOf(holders.values());
     }
 
+    /** Omits the placeholders, each of which stands for the disks before one recovery. */
+    public List<Holder> listRetiredNodeDisks() {
+        return listHolders().stream()
+                .filter(holder ->
+                        holder.getRetired() && holder.getDiskId() > 0 && holder.getNodeId() != BackupHolders.NODE_ID)
+                .toList();
+    }
+
     public void receiveReleaseRequest(Peer from, PeerMessage request) {
         PeerMessage.Builder reply = PeerMessage.newBuilder()
                 .setPartition(request.getPartition())

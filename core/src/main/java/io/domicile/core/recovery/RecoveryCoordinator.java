@@ -284,6 +284,7 @@ public final class RecoveryCoordinator {
                         incarnations.getOrdered(session.getLineage().getId()))
                 .addAllRecoveryIds(incarnations.getCurrentIdentity().recoveryIds())
                 .addAllOrderedRecoveryIds(incarnations.getOrderedIdentity().recoveryIds())
+                .setSeedTime(incarnations.getSeedTime())
                 .setStarted(erasures != null)
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())

@@ -66,6 +66,13 @@ final class RestoreCommand {
         } else if (repeatsLastRestore(customer, part)) {
             return placements.describe(customer.getPlacement());
         }
+        Move undecided = Moves.findUndecided(customer.getPlacement());
+        if (undecided != null && part.hasExpectedVersion()) {
+            // A recovery assumes that an audited move has finished, unless an audited order has aborted it.
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
+                    Moves.describeRestoreRefusal(customer.getDigest(), undecided));
+        }
         Placement.Builder placement = Quarantine.clearMark(customer.getPlacement().toBuilder())
                 .setEpoch(customer.getPlacement().getEpoch() + 1);
         if (part.getHasMore()) {
@@ -87,7 +94,6 @@ final class RestoreCommand {
                                 .build()));
         restoreKeys(customer, part, change);
         // The move may have copied the replaced records.
-        Move undecided = Moves.findUndecided(customer.getPlacement());
         if (undecided != null) {
             Moves.abort(change, placement.build(), undecided);
         }

@@ -7,7 +7,6 @@ import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,24 +113,14 @@ class LostMovesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "Every restore aborts an undecided move", withExceptions = KnownBugException.class)
     void restoreAbortsNoMoveSilently() {
-        if (interruptedMoveState.equals("aborted")) {
-            checkPromise(() -> assertThat(restoreOutput).contains("abort"));
-        }
+        assertThat(restoreOutput).contains("move_in_progress", "move abort", "nothing was changed");
+        assertThat(interruptedMoveState).isEqualTo("done");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The abort is not audited, so the recovery takes the move for finished",
-            withExceptions = KnownBugException.class)
-    void servesCustomerWhoseMoveRestoreHasAborted() {
-        String home = interruptedMoveState.equals("aborted") ? "eu" : "us";
-
-        Optional<Long> balance = steps.findBalance(home, "eu:restored");
-
-        checkPromise(
-                () -> assertThat(balance).as("the served balance in %s", home).isPresent());
+    void servesCustomerWhoseMoveHasOverlappedRestore() {
+        assertThat(steps.findBalance("us", "eu:restored")).contains(5L);
     }
 
     @Test

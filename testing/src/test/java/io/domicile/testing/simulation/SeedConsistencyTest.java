@@ -4,14 +4,18 @@ import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.Optional;
@@ -129,9 +133,6 @@ class SeedConsistencyTest {
 
     /** The payer and the payee are on different nodes of {@code eu-1}, which share no partition. */
     @Test
-    @ExpectedToFail(
-            value = "Only nodes that share a partition compare the times of their seeds",
-            withExceptions = KnownBugException.class)
     void detectsSeedsOfDifferentTimesInOneRegion() {
         BackupScript.run(2, BackupScript.DEFAULT_FEED_RETENTION_SECONDS, backups -> {
             FaultScript script = backups.script;
@@ -146,16 +147,42 @@ class SeedConsistencyTest {
             nodes.forEach(SimulatedNode::release);
             script.runForMillis(5_000);
 
-            if (nodes.stream().allMatch(SimulatedNode::isRunning) && isRecoverable(script)) {
-                script.recoverJurisdiction(EU, endLoss);
-                SimulatedAudit.auditJurisdiction(script.cluster, EU);
-                checkTotal(backups.transfers, EU);
-            }
+            assertThatThrownBy(() -> RecoveryProcedure.requireRecoverable(
+                            script.cluster.maps.getTopology(),
+                            script.cluster.getRecoveryOperator(EU).listReports()))
+                    .isInstanceOf(RecoveryProcedure.BlockedException.class)
+                    .hasMessageContainingAll(HybridTimes.formatTime(earlierTime), HybridTimes.formatTime(laterTime));
+
+            nodes.forEach(node -> node.holdDown(true));
+            nodes.getFirst().replaceDevice(true);
+            backups.seedNode(nodes.getFirst(), laterTime);
+            nodes.forEach(SimulatedNode::release);
+            script.recoverJurisdiction(EU, endLoss);
+            assertThat(backups.transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
         });
     }
 
     @Test
-    @ExpectedToFail(value = "The seed has the list of holds of its time", withExceptions = KnownBugException.class)
+    void refusesRestoreDuringMove() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            script.cluster.listNodes(US).forEach(node -> node.holdDown(false));
+            script.startMove(EU, US);
+            RestoreRecords.Builder restore = RestoreRecords.newBuilder()
+                    .setCustomerId(script.customer.id())
+                    .setExpectedVersion(
+                            backups.transfers.getHeader(script.customer).getVersion())
+                    .setRestoredVersion(0);
+
+            Response response = script.await(script.startUnrecordedCall(
+                    script.customer.createRequest().setRestoreRecords(restore).build()));
+
+            assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS);
+            script.cluster.listNodes(US).forEach(SimulatedNode::release);
+        });
+    }
+
+    @Test
     void keepsSecondLegalHold() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -171,16 +198,12 @@ class SeedConsistencyTest {
             sendAndRequireSuccess(script, script.customer.createRequest().setRemoveHold(createHold("first")));
             Response erasure = script.await(script.startUnrecordedCall(
                     TransferScript.createMove(script.customer, "").build()));
-            checkPromise(() -> assertThat(erasure.hasFailure())
-                    .as("the erasure under hold 'second' is refused: %s", erasure)
-                    .isTrue());
+            assertThat(erasure.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
+            sendAndRequireSuccess(script, script.customer.createRequest().setRemoveHold(createHold("second")));
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Neither the backup nor the witnesses have the retirements",
-            withExceptions = KnownBugException.class)
     void keepsRetirementOfDisk() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -201,11 +224,12 @@ class SeedConsistencyTest {
             long time = backups.waitForRestorePoint(EU);
             // Keeps the simulated operator from attesting the destruction again.
             oldDisk.retired = false;
+            backups.getAgent(EU).stop(true);
 
             backups.restoreJurisdiction(EU, time);
 
             List<Holder> holders = holdersOfOldDisk.get();
-            checkPromise(() -> assertThat(holders).allMatch(Holder::getRetired, "is retired"));
+            assertThat(holders).isNotEmpty().allMatch(Holder::getRetired, "is retired");
         });
     }
 
@@ -233,17 +257,6 @@ class SeedConsistencyTest {
                                     device.listFilesWithMarker(script.customer).isEmpty()),
                     "no node and no agent has the customer's records");
         });
-    }
-
-    private static boolean isRecoverable(FaultScript script) {
-        try {
-            RecoveryProcedure.requireRecoverable(
-                    script.cluster.maps.getTopology(),
-                    script.cluster.getRecoveryOperator(EU).listReports());
-            return true;
-        } catch (RecoveryProcedure.BlockedException _) {
-            return false;
-        }
     }
 
     private static LegalHold createHold(String name) {
