@@ -17,15 +17,26 @@ public final class Digester {
     /** No UTF-8 text contains this byte. */
     private static final byte KEY_SEPARATOR = (byte) 0xFF;
 
+    private final SecretKeySpec secretKey;
     private final Mac mac;
 
     public Digester(byte[] clusterSecret) {
+        this(new SecretKeySpec(clusterSecret, ALGORITHM));
+    }
+
+    private Digester(SecretKeySpec secretKey) {
+        this.secretKey = secretKey;
         try {
             mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
+            mac.init(secretKey);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK lacks " + ALGORITHM, e);
         }
+    }
+
+    /** Returns an instance for another thread. Any thread may call this method. */
+    public Digester createCopy() {
+        return new Digester(secretKey);
     }
 
     /** Identifies {@code clusterSecret} without revealing it. The hashed text is no valid customer id. */

@@ -437,7 +437,7 @@ public abstract class Call {
     }
 
     /** Writes the other fields of the attempt that has just started. Its deadline counts from {@code originNanos}. */
-    final void writeAttemptFields(ProtoWriter writer, long originNanos) {
+    void writeAttemptFields(ProtoWriter writer, long originNanos) {
         if (timeoutMillis > 0) {
             writer.writeVarint(
                     Request.DEADLINE_MILLIS_FIELD_NUMBER,

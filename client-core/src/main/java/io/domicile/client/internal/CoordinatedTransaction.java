@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.Conflict;
 import io.domicile.protocol.wire.Decide;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.KeyLookup;
 import io.domicile.protocol.wire.Prepare;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Resolve;
@@ -71,6 +72,11 @@ final class CoordinatedTransaction<T> {
     private long attemptStartNanos;
     private long maxBackoffNanos;
     private long minPrepareTime;
+
+    /** Until then, the first customer's residence is confirmed, so later parts may carry its idempotency key. */
+    private long firstKeyExpiryNanos;
+
+    private boolean isOrderChecked;
     private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
 
     CoordinatedTransaction(
@@ -310,6 +316,10 @@ final class CoordinatedTransaction<T> {
                 reportFailure(reply, failure);
             }
         };
+        if (conflict.getLacksFirstKey() || conflict.getHasFirstKey()) {
+            checkOrder(reply, /* isKeyUsed= */ false, retry);
+            return;
+        }
         if (conflict.hasHolder()) {
             coordinator.sendControl(
                     transaction.parts.get(index).digest(),
@@ -344,8 +354,30 @@ final class CoordinatedTransaction<T> {
         }
     }
 
+    /** Runs {@code nextStep} once no other order of the parts has run. If {@code isKeyUsed}, this call has had an effect. */
+    private void checkOrder(Reply<T> reply, boolean isKeyUsed, Runnable nextStep) {
+        new PartOrderCheck(coordinator, transaction, startNanos, failure -> {
+                    isOrderChecked = true;
+                    if (failure == null) {
+                        nextStep.run();
+                    } else if (isKeyUsed && failure.getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH) {
+                        reportFailure(reply, replaceCode(failure, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN));
+                    } else {
+                        reportFailure(
+                                reply,
+                                isUnknown(failure)
+                                        ? replaceCode(failure, FailureCode.FAILURE_CODE_UNAVAILABLE)
+                                        : failure);
+                    }
+                })
+                .startCheck();
+    }
+
     private void reportFailure(Reply<T> reply, Failure failure) {
-        if (transaction.restrictsHints && failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
+        if (failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED && hasKey() && !isOrderChecked) {
+            // A run in another order could be the cause.
+            checkOrder(reply, /* isKeyUsed= */ true, () -> reportFailure(reply, failure));
+        } else if (transaction.restrictsHints && failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             checkHint(reply, failure, 0);
         } else {
             listener.accept(new Outcome<>(List.of(reply.result()), restrictHint(failure)));
@@ -424,6 +456,10 @@ final class CoordinatedTransaction<T> {
 
     private void sendPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {
         Part part = transaction.parts.get(index);
+        boolean looksUpKey = index > 0 && hasKey() && !isOrderChecked && !step.hasFailure();
+        if (looksUpKey) {
+            step.setKeyLookup(KeyLookup.getDefaultInstance());
+        }
         TransactionPart fields = step.setId(id)
                 .setPartCount(transaction.writingPartCount)
                 .setFingerprint(index == 0 ? transaction.fingerprint : ByteString.EMPTY)
@@ -432,8 +468,15 @@ final class CoordinatedTransaction<T> {
         ProtoWriter writer = new ProtoWriter(part.request().getLength() + 2 * fields.getSerializedSize());
         writer.writeRawBytes(part.request());
         writer.writeMessage(Request.PART_FIELD_NUMBER, fields);
-        StepCall call = new StepCall(
-                startNanos, (finished, response) -> onReply.accept(decodeReply(index, finished, response)));
+        StepCall call = new StepCall(startNanos, (finished, response) -> {
+            if (index == 0 && response.getResident()) {
+                firstKeyExpiryNanos = finished.sentNanos + ResidenceChecker.WINDOW_NANOS;
+            }
+            onReply.accept(decodeReply(index, finished, response));
+        });
+        if (looksUpKey) {
+            call.attachFirstKey(transaction.idempotencyKey, firstKeyExpiryNanos);
+        }
         call.setTransaction(
                 writer.getSlice(), part.digest(), part.issuer(), /* isQuorumRead= */ false, /* isWrite= */ true);
         call.releasesLocks = fields.hasDecide();
@@ -453,12 +496,18 @@ final class CoordinatedTransaction<T> {
         return !transaction.marker.isEmpty();
     }
 
+    private static Failure replaceCode(Failure failure, FailureCode code) {
+        return Requests.createFailure(code, failure.getDetail()).toBuilder()
+                .setPartIndex(failure.getPartIndex())
+                .build();
+    }
+
     private static boolean isUnknown(Failure failure) {
         return failure.getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
     }
 
     /** Such a failure makes the caller repeat the transaction here, so it need not reveal the result of the key. */
-    private static boolean isTransient(Failure failure) {
+    static boolean isTransient(Failure failure) {
         return switch (failure.getCode()) {
             case FAILURE_CODE_OUTCOME_UNKNOWN, FAILURE_CODE_UNAVAILABLE, FAILURE_CODE_OVERLOADED, FAILURE_CODE_MOVING ->
                 true;

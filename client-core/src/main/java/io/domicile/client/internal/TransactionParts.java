@@ -13,7 +13,9 @@ import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded parts of a transaction across customers. Immutable. */
@@ -29,14 +31,20 @@ public final class TransactionParts {
     /** Empty unless the transaction writes with an idempotency key. */
     final ByteString marker;
 
+    final ByteString idempotencyKey;
+
     final @Nullable Failure validationFailure;
 
     /** A failure has only a hint that applies to all parts, because the caller has no residence check of its own. */
     final boolean restrictsHints;
 
+    /** That of the creating thread, so later steps use a copy. */
+    private final Digester digester;
+
     /** Validates {@code requests}, whose bytes must not change. Only the first may have an idempotency key. */
     public TransactionParts(List<Slice> requests, Digester digester, boolean restrictsHints) {
         this.restrictsHints = restrictsHints;
+        this.digester = digester;
         Failure failure = validatePartCount(requests.size());
         RequestView view = new RequestView();
         List<ByteString> commands = new ArrayList<>();
@@ -54,15 +62,45 @@ public final class TransactionParts {
                 commands.add(encodeCommand(digest, view));
             }
         }
+        this.idempotencyKey = idempotencyKey;
         validationFailure = failure;
         writingPartCount = writingCount;
         // The first customer stores it, so it must reveal nothing of the others' contents without the secret.
-        fingerprint = idempotencyKey.isEmpty()
-                ? ByteString.EMPTY
-                : digester.computeCommandDigest(ByteString.copyFrom(commands).toByteArray());
+        fingerprint = idempotencyKey.isEmpty() ? ByteString.EMPTY : computeFingerprint(commands, digester);
         marker = idempotencyKey.isEmpty() || writingCount == 0
                 ? ByteString.EMPTY
                 : computeMarker(idempotencyKey, commands, digester);
+    }
+
+    /** Returns the fingerprint of each order of the parts that starts with the one at {@code firstIndex}. */
+    List<ByteString> computeReorderedFingerprints(int firstIndex) {
+        List<ByteString> commands = new ArrayList<>();
+        parts.forEach(part -> commands.add(encodeCommand(part.digest(), new RequestView().wrap(part.request()))));
+        Collections.swap(commands, 0, firstIndex);
+        List<ByteString> fingerprints = new ArrayList<>();
+        addPermutations(commands, 1, digester.createCopy(), fingerprints);
+        return fingerprints;
+    }
+
+    /** Returns about how many bytes {@link #computeReorderedFingerprints} hashes. */
+    long computeReorderedByteCount() {
+        return LongStream.range(1, parts.size()).reduce(computeByteCount(), Math::multiplyExact);
+    }
+
+    private static void addPermutations(
+            List<ByteString> commands, int fixedCount, Digester digester, List<ByteString> fingerprints) {
+        if (fixedCount == commands.size()) {
+            fingerprints.add(computeFingerprint(commands, digester));
+        }
+        for (int index = fixedCount; index < commands.size(); index++) {
+            Collections.swap(commands, fixedCount, index);
+            addPermutations(commands, fixedCount + 1, digester, fingerprints);
+            Collections.swap(commands, fixedCount, index);
+        }
+    }
+
+    private static ByteString computeFingerprint(List<ByteString> commands, Digester digester) {
+        return digester.computeCommandDigest(ByteString.copyFrom(commands).toByteArray());
     }
 
     private static ByteString encodeCommand(Digest digest, RequestView request) {

@@ -27,6 +27,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.KeyLookup;
 import io.domicile.protocol.wire.KeyedResult;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.OperationType;
@@ -41,6 +42,7 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,10 +168,33 @@ final class Deduplicator {
             }
             if (request.hasPart()) {
                 KeyMarkers.findMismatch(reader, request.getPart());
+                lookUpFirstKey(reader, request);
             }
         } finally {
             clear();
         }
+    }
+
+    /** Returns the failure of a part's {@link KeyLookup}, or null if the customer has not run the transaction as its first part. */
+    @Nullable
+    Failure lookUpFirstKey(RecordReader reader, RequestView request) {
+        if (!request.getPart().hasKeyLookup()) {
+            return null;
+        } else if (request.getFirstKey().isEmpty()) {
+            return KeyMarkers.FIRST_KEY_OMITTED;
+        } else if (!readKeyedResult(reader, request.getFirstKey(), false)) {
+            return null;
+        }
+        List<ByteString> partFingerprints = request.getPart().getKeyLookup().getFingerprintsList();
+        if (partFingerprints.isEmpty()) {
+            return KeyMarkers.FIRST_KEY_FOUND;
+        }
+        ByteString stored =
+                record.getValue().parseMessage(StoredResult.parser()).getFingerprint();
+        boolean isReordered = partFingerprints.stream()
+                .anyMatch(candidate -> stored.equals(
+                        computeFingerprint(request, Slice.copyOf(candidate)).toByteString()));
+        return isReordered ? KeyMarkers.REORDERED : null;
     }
 
     /** Returns the answer that the header keeps for the key of a move or an erasure, or null. It needs no records. */

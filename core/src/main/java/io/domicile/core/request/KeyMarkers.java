@@ -2,11 +2,13 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
+import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Conflict;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
@@ -21,7 +23,13 @@ import org.jspecify.annotations.Nullable;
  * part's fingerprint, which is empty except in the first part.
  */
 final class KeyMarkers {
-    private static final Failure REORDERED = Failures.create(
+    static final Failure FIRST_KEY_OMITTED = PartExecutor.createConflict(
+            "the confirmation of the first customer's residence has expired",
+            Conflict.newBuilder().setLacksFirstKey(true));
+    static final Failure FIRST_KEY_FOUND = PartExecutor.createConflict(
+            "the customer has used the same idempotency key",
+            Conflict.newBuilder().setHasFirstKey(true));
+    static final Failure REORDERED = Failures.create(
                     FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
                     "the idempotency key was already used with the same parts in another order")
             .getFailure();

@@ -221,6 +221,13 @@ final class WriteExecutor {
         return answer;
     }
 
+    private @Nullable Failure lookUpFirstKey(OwnedCustomer customer, RequestView request) {
+        store.setReadLimit(0);
+        Failure failure = deduplicator.lookUpFirstKey(customer::readLatestRecord, request);
+        store.setReadLimit(request.computeReadLimit());
+        return failure;
+    }
+
     private void repeatAnswer(
             OwnedCustomer customer, RequestView request, Response answer, ProtoWriter response, Responder responder) {
         if (answer.getFailure().getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH) {
@@ -275,6 +282,7 @@ final class WriteExecutor {
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
         Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, part);
+        failure = failure != null ? failure : lookUpFirstKey(customer, request);
         Response.Builder replay = failure == null ? KeyMarkers.findReplay(customer::readLatestRecord, request) : null;
         if (replay != null) {
             response.writeFields(replay.build());

@@ -150,7 +150,8 @@ public final class PartExecutor {
                 : id.getNonce() < otherId.getNonce();
     }
 
-    private static Failure createConflict(String detail, Conflict.Builder conflict) {
+    /** Returns a failure after which the coordinator starts a new attempt. */
+    public static Failure createConflict(String detail, Conflict.Builder conflict) {
         return Failure.newBuilder()
                 .setCode(FailureCode.FAILURE_CODE_UNAVAILABLE)
                 .setDetail(detail)

@@ -11,6 +11,7 @@ import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionPart;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the fields of a request that belong to a transaction across customers. */
@@ -19,6 +20,10 @@ final class PartValidator {
     private static final long MAX_TIME = 32_503_680_000_000_000L;
 
     private static final int MAX_FAILURE_BYTES = 2_048;
+
+    /** The number of orders of the parts after the first. */
+    private static final int MAX_FINGERPRINT_COUNT =
+            IntStream.range(1, Limits.MAX_PARTS).reduce(1, Math::multiplyExact);
 
     private PartValidator() {}
 
@@ -30,18 +35,21 @@ final class PartValidator {
                 && isValid(part.getId())
                 && part.getFingerprint().size() == fingerprintBytes
                 && (part.getMarker().isEmpty() || part.getMarker().size() == Limits.KEY_DIGEST_BYTES)
+                && request.getFirstKey().getLength() <= Limits.MAX_IDEMPOTENCY_KEY_BYTES
+                && part.getKeyLookup().getFingerprintsCount() <= MAX_FINGERPRINT_COUNT
                 && Integer.compareUnsigned(part.getPartCount(), Limits.MAX_PARTS) <= 0
                 && switch (part.getStepCase()) {
                     case PREPARE -> isValid(part.getPrepare());
                     case DECIDE -> fingerprintBytes == 0 && isValid(part.getDecide());
                     case FAILURE ->
-                        (fingerprintBytes != 0 || !part.getMarker().isEmpty())
+                        (fingerprintBytes != 0 || !part.getMarker().isEmpty() || part.hasKeyLookup())
                                 && part.getFailure().getSerializedSize() <= MAX_FAILURE_BYTES;
                     case STEP_NOT_SET -> false;
                 };
         return isValid
                 ? null
-                : reportInvalid("field part has an invalid id, fingerprint, marker or step " + part.getStepCase());
+                : reportInvalid(
+                        "field part has an invalid id, fingerprint, marker, key lookup or step " + part.getStepCase());
     }
 
     static @Nullable Failure validateControl(TransactionControl control) {

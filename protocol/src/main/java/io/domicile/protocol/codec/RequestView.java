@@ -60,6 +60,7 @@ public final class RequestView {
     private final Slice encodedCommand = new Slice();
     private final Slice issuer = new Slice();
     private final Slice idempotencyKey = new Slice();
+    private final Slice firstKey = new Slice();
     private final RequestIdView requestId = new RequestIdView();
     private final ScanView scan = new ScanView();
 
@@ -132,6 +133,7 @@ public final class RequestView {
         if (hasWriteFields) {
             hasWriteFields = false;
             idempotencyKey.clear();
+            firstKey.clear();
             requestId.clear();
         }
         if (hasScan()) {
@@ -212,6 +214,10 @@ public final class RequestView {
 
     public Slice getIdempotencyKey() {
         return idempotencyKey;
+    }
+
+    public Slice getFirstKey() {
+        return firstKey;
     }
 
     public boolean getAfterUnknownOutcome() {
@@ -419,6 +425,10 @@ public final class RequestView {
                 case (Request.IDEMPOTENCY_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
                     hasWriteFields = true;
                     reader.readBytes(idempotencyKey);
+                }
+                case (Request.FIRST_KEY_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> {
+                    hasWriteFields = true;
+                    reader.readBytes(firstKey);
                 }
                 case (Request.AFTER_UNKNOWN_OUTCOME_FIELD_NUMBER << 3) | VARINT ->
                     afterUnknownOutcome = reader.readBool();

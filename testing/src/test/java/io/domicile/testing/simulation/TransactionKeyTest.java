@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
@@ -36,18 +37,51 @@ class TransactionKeyTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(value = "A client of release 0.4.0 stores no markers", withExceptions = KnownBugException.class)
-    void refusesReorderedRepeatOfPaymentFromPreviousRelease() {
+    @ParameterizedTest
+    @ValueSource(longs = {10, TransferScript.INITIAL_BALANCE})
+    void refusesReorderedRepeatOfPaymentFromPreviousRelease(long amount) {
         TransferScript.run(transfers -> {
-            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
-            transfers.coordinator.omitsMarkers = true;
-            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
-            transfers.coordinator.omitsMarkers = false;
+            List<Request.Builder> parts =
+                    List.of(createAdd(transfers.payee, amount), createAdd(transfers.payer, -amount));
+            commitWithoutMarkers(transfers, parts);
 
-            transfers.transact("pay-1", parts.reversed());
+            assertMismatch(transfers.transact("pay-1", parts.reversed()));
+            assertMismatch(transfers.transact("\"pay-1\"", parts.reversed()));
+            assertThat(transfers.transact("pay-1", parts).results()).hasSize(1);
+            transfers.assertPaid(amount);
+        });
+    }
 
-            KnownBugException.checkPromise(() -> transfers.assertPaid(10));
+    @ParameterizedTest
+    @ValueSource(longs = {10, TransferScript.INITIAL_BALANCE})
+    void refusesEveryOrderOfThreePartsFromPreviousRelease(long amount) {
+        TransferScript.run(transfers -> {
+            Request.Builder credit = createAdd(transfers.payee, amount);
+            Request.Builder debit = createAdd(transfers.payer, -amount);
+            Request.Builder count = createAdd(transfers.script.neighbors.getFirst(), 1);
+            commitWithoutMarkers(transfers, List.of(credit, debit, count));
+
+            assertMismatch(transfers.transact("pay-1", List.of(count, debit, credit)));
+            assertMismatch(transfers.transact("pay-1", List.of(count, credit, debit)));
+            assertMismatch(transfers.transact("pay-1", List.of(debit, count, credit)));
+            assertMismatch(transfers.transact("pay-1", List.of(debit, credit, count)));
+            transfers.assertPaid(amount);
+        });
+    }
+
+    /** The first customer could have left meanwhile. The lock does not time out, so only the omitted key can abort the attempt. */
+    @Test
+    void omitsKeyFromPartThatIsSentAfterResidenceWindow() {
+        TransferScript.run(transfers -> {
+            transfers.setAgentsPaused(true);
+            CompletableFuture<Outcome<TransactionResult>> outcome = transfers.payUntil(TransferScript.DECIDE, "pay-1");
+            transfers.script.runForMillis(Limits.RESIDENCE_WINDOW_MILLIS);
+            transfers.releaseSteps();
+
+            assertThat(transfers.await(outcome).failure()).isNull();
+            assertThat(transfers.script.sumCounters(EU, "intents_aborted")).isOne();
+            transfers.setAgentsPaused(false);
+            transfers.assertPaid(10);
         });
     }
 
@@ -203,6 +237,12 @@ class TransactionKeyTest {
 
             KnownBugException.checkPromise(() -> assertThat(failure).isNull());
         });
+    }
+
+    private static void commitWithoutMarkers(TransferScript transfers, List<Request.Builder> parts) {
+        transfers.coordinator.omitsMarkers = true;
+        assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+        transfers.coordinator.omitsMarkers = false;
     }
 
     private static void moveAbroad(TransferScript transfers, Customer customer) {
