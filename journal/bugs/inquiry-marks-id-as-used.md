@@ -1,4 +1,4 @@
-# An inquiry marks an unused id as used (open)
+# An inquiry marked an unused id as used
 
 **Found by** a model that tested limits and roles.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The inquiry stores its fence in a header, and a creation takes any header for a used id.
 
-**Fix.** None yet. Two small changes were rejected, by reading the code. Without the fence, a delayed decide could commit after the creation,
-although the other parts have been aborted. And a creation cannot accept every header without a placement, because an id reservation without a
-hint has the same form. A fix needs a header field that says "only fenced", under a feature level, which creations, relays, reservations and recoveries honor.
+**Fix.** An inquiry about a customer without a header stores no fence, and is answered as aborted once a quorum has confirmed the leader. This was first rejected, because a
+delayed decide could commit after the creation. But every coordinator, also that of 0.4.0, prepares only after a replica has confirmed that the decider exists. So only a crafted
+request or a recovery leads here. The former can abort any intent directly, and the latter refuses the decide by its incarnation.
 
-**Test.** `MissingDeciderTest.idStaysUnusedAfterInquiry`, which is expected to fail.
+**Test.** `MissingDeciderTest.idStaysUnusedAfterInquiry`.

@@ -251,9 +251,10 @@ public final class ControlExecutor {
                 return true;
             }
         }
-        if (customer.getHeader().getSequence() == 0
-                && links.isFromEarlierIncarnation(inquiry.getId().getIncarnation())) {
-            // The recovery has lost the creation, and refuses the decide. A fence would mark the id as used.
+        if (customer.getHeader().getSequence() == 0) {
+            // A fence would mark the id as used. No decide can follow: a coordinator prepares only once its decider
+            // exists,
+            // and a recovery that has lost the creation refuses the transaction.
             return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
         }
         // The ballot of the transaction is at most the time of this prepare.

@@ -9,15 +9,10 @@ import io.domicile.protocol.wire.Inquire;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
-import io.domicile.testing.KnownBugException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissingDeciderTest {
     @Test
-    @ExpectedToFail(
-            value = "The fence of an inquiry marks an unused id as used",
-            withExceptions = KnownBugException.class)
     void idStaysUnusedAfterInquiry() {
         TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
             FaultScript script = transfers.script;
@@ -32,8 +27,7 @@ class MissingDeciderTest {
 
             Response creation = script.call(EU, script.createCustomer(0));
 
-            KnownBugException.checkPromise(
-                    () -> assertThat(creation.hasPlacement()).isTrue());
+            assertThat(creation.hasPlacement()).isTrue();
         });
     }
 }
