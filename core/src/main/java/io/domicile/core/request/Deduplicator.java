@@ -43,6 +43,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,9 @@ final class Deduplicator {
     private static final int SHA256_BYTES = 32;
     private static final int COUNTER_TAG = (StoredResult.COUNTER_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
+    /** The highest bit of a varint of four bytes. */
+    private static final int TRANSACTION_CHECKSUM_BIT = 1 << 27;
+
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
@@ -66,6 +70,7 @@ final class Deduplicator {
     private final MessageDigest sha256;
     private final byte[] commandHash = new byte[SHA256_BYTES];
     private final Slice fingerprint = new Slice().wrap(commandHash, 0, FINGERPRINT_BYTES);
+    private final CRC32C checksum = new CRC32C();
     private final ResultKeys keys = new ResultKeys();
     private final Slice restoresKey = Slice.copyOf(SystemKeys.RESTORES);
     private final RecordView record = new RecordView();
@@ -282,6 +287,7 @@ final class Deduplicator {
             header.setLatestRequestMillis(Math.max(header.getLatestRequestMillis(), id.getCreatedAtMillis()));
             counter = id.getSlot() != 0 ? id.getCounter() : 0;
             record.getKey().wrap(keys.encodeRequestId(id));
+            resultWriter.writeVarint(StoredResult.COMMAND_CHECKSUM_FIELD_NUMBER, computeChecksum(request));
         }
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
@@ -420,11 +426,35 @@ final class Deduplicator {
                     && !(hasSameCommand(result, response, request) && hasSameJurisdiction(result, response, request))) {
                 return isEpochQuery(request) ? null : Failures.createMismatch();
             }
+            if (result.getFingerprint().isEmpty() && !isResultOfCommand(result, response, request)) {
+                return Failures.createInvalid("the request id was already used for another command");
+            }
             counters.count(Counter.RESULTS_REPLAYED);
             return response;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a stored result does not decode", e);
         }
+    }
+
+    /** A result of release 0.4.0 has no checksum. Only a transaction may get records from it. */
+    private boolean isResultOfCommand(StoredResult result, Response.Builder response, RequestView request) {
+        return result.getCommandChecksum() != 0
+                ? result.getCommandChecksum() == computeChecksum(request)
+                : request.hasTransaction() || !response.hasTransaction();
+    }
+
+    /**
+     * Returns the field number of the command, or for a transaction a checksum above all of those. So a caller who may send no
+     * transaction cannot craft a collision with one.
+     */
+    private int computeChecksum(RequestView request) {
+        if (!request.hasTransaction()) {
+            return request.getCommandCase().getNumber();
+        }
+        Slice command = request.getEncodedCommand();
+        checksum.reset();
+        checksum.update(command.getArray(), command.getOffset(), command.getLength());
+        return TRANSACTION_CHECKSUM_BIT | (int) (checksum.getValue() % TRANSACTION_CHECKSUM_BIT);
     }
 
     /** An epoch query stands for the same command without an epoch. A purge names the jurisdiction to which it is sent. */

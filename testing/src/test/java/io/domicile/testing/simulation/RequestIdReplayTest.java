@@ -1,21 +1,16 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.testing.KnownBugException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stored result answers only the command that has produced it. */
 class RequestIdReplayTest {
     @Test
-    @ExpectedToFail(
-            value = "A result without an idempotency key has no fingerprint of its command",
-            withExceptions = KnownBugException.class)
     void rehomeWithIdOfTransactionGetsNoContents() {
         FaultScript.run(script -> {
             SimulatedNode leader = script.getNode(EU, 0);
@@ -34,9 +29,29 @@ class RequestIdReplayTest {
                             .setExpectedPlacementVersion(placementVersion)
                             .build()));
 
-            checkPromise(() -> assertThat(answer.getTransaction().getResultsList())
-                    .as("results in the answer to a re-home")
-                    .isEmpty());
+            assertThat(answer.getTransaction().getResultsList()).isEmpty();
+            assertThat(answer.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_INVALID_ARGUMENT);
+        });
+    }
+
+    @Test
+    void replaysOnlyTheSameTransaction() {
+        FaultScript.run(script -> {
+            SimulatedNode leader = script.getNode(EU, 0);
+            Request.Builder put = script.createPut("other", "first").toBuilder();
+            Response result = script.await(script.askNodeWithNewId(leader, put));
+            Request otherPut = script.createPut("other", "second").toBuilder()
+                    .setRequestId(put.getRequestId())
+                    .build();
+
+            assertThat(script.await(script.askNode(leader, otherPut))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_INVALID_ARGUMENT);
+            assertThat(script.await(script.askNode(leader, put.build())))
+                    .matches(Response::hasTransaction)
+                    .extracting(Response::getTransaction)
+                    .isEqualTo(result.getTransaction());
         });
     }
 }
