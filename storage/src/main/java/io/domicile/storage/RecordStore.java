@@ -203,6 +203,9 @@ public interface RecordStore extends AutoCloseable {
      */
     boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor);
 
+    /** Like {@link #salvageRecords} for the record of {@code key} alone, if it exists. It makes one lookup. */
+    boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor);
+
     /**
      * Returns whether {@link #scanSlice} finds the whole delta from the header of {@code baseSequence}. It can become false
      * between two slices, when the store drops deletion markers.

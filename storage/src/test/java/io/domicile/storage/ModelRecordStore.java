@@ -1,5 +1,6 @@
 package io.domicile.storage;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
@@ -293,6 +294,12 @@ public final class ModelRecordStore implements RecordStore {
                 }
             }
         }
+        return !isCustomerDamaged(digest);
+    }
+
+    @Override
+    public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
+        Optional.ofNullable(customers.get(digest)).map(customer -> customer.records.get(key)).ifPresent(visitor);
         return !isCustomerDamaged(digest);
     }
 

@@ -1,5 +1,7 @@
 package io.domicile.core.transaction;
 
+import io.domicile.protocol.wire.StoredRecord;
+import java.util.OptionalLong;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
@@ -64,7 +66,10 @@ public final class ControlExecutor {
     }
 
     /** Returns whether {@code control} reads records of the customer with {@code work}, and must wait for their repair. */
-    public static boolean needsIntactRecords(TransactionControl control, Work work) {
+    public static boolean needsIntactRecords(TransactionControl control, Work work, boolean isUnrepairable) {
+        if (control.hasInquire() && isUnrepairable) {
+            return false;
+        }
         return control.hasResolve()
                 ? control.getResolve().getDecisionTime() != 0
                         && hasIntent(work, control.getResolve().getId())
@@ -221,13 +226,19 @@ public final class ControlExecutor {
 
     private boolean answerInquiry(OwnedCustomer customer, Inquire inquiry, Consumer<Response.Builder> responder) {
         Work work = Works.getWork(header);
-        boolean isDecided = readDecision(customer, inquiry.getId());
+        if (customer.hasLostRecords() && customer.hasProposals()) {
+            // A salvage does not see a pending decision.
+            return false;
+        }
+        OptionalLong decisionTime = findDecisionTime(customer, inquiry.getId());
         counters.count(Counter.TRANSACTION_INQUIRIES);
-        if (isDecided) {
-            return answerAfterPending(
-                    customer,
-                    record.getValue().parseMessage(StoredDecision.parser()).getDecisionTime(),
-                    responder);
+        if (decisionTime.isEmpty()) {
+            responder.accept(Response.newBuilder()
+                    .setFailure(Requests.createFailure(
+                            FailureCode.FAILURE_CODE_RECORDS_DAMAGED, "the damaged data may hold the decision")));
+            return true;
+        } else if (decisionTime.getAsLong() != 0) {
+            return answerAfterPending(customer, decisionTime.getAsLong(), responder);
         }
         if (links.isFromEarlierIncarnation(inquiry.getId().getIncarnation())
                 && Customers.isResident(customer.getPlacement())) {
@@ -290,6 +301,25 @@ public final class ControlExecutor {
                 && !customer.hasProposals()
                 && scanDecisions(customer.getDigest(), 1, result)
                 && result.getDecisionsCount() == 0;
+    }
+
+    /** Returns 0 without a decision, or empty if damage hides whether there is one. */
+    private OptionalLong findDecisionTime(OwnedCustomer customer, TransactionId id) {
+        if (!customer.hasLostRecords() || Works.getWork(header).getOpenDecisionCount() == 0) {
+            return OptionalLong.of(readDecision(customer, id) ? decodeDecisionTime(record.getValue()) : 0);
+        }
+        List<StoredRecord> decisions = new ArrayList<>();
+        boolean isCertain = store.salvageRecord(
+                customer.getDigest(), TransactionKeys.encodeDecisionKey(id).toByteString(), decisions::add);
+        // Even an outdated record proves the commit.
+        if (!decisions.isEmpty()) {
+            return OptionalLong.of(decodeDecisionTime(Slice.copyOf(decisions.getFirst().getValue())));
+        }
+        return isCertain ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+
+    private static long decodeDecisionTime(Slice encodedDecision) {
+        return encodedDecision.parseMessage(StoredDecision.parser()).getDecisionTime();
     }
 
     private boolean readDecision(OwnedCustomer customer, TransactionId id) {

@@ -376,6 +376,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
+        return reader.salvageRecord(digest, key, visitor);
+    }
+
+    @Override
     public boolean hasDelta(Digest digest, long baseSequence) {
         return reader.hasDelta(digest, baseSequence);
     }

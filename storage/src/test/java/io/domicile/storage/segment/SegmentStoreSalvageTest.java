@@ -75,6 +75,33 @@ class SegmentStoreSalvageTest {
     }
 
     @Test
+    void lookupFindsRecordOrReportsItsLoss() {
+        SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+        StoredRecord expected = RANGE.getLast();
+        int lossCount = 0;
+        int salvageCount = 0;
+        for (String path : disk.listPaths()) {
+            disk.restoreSnapshot(snapshot);
+            for (int offset = disk.getFileSizeBytes(path) - 1; offset >= 0; offset -= 29) {
+                disk.restoreSnapshot(snapshot);
+                disk.corruptBit(path, offset);
+                RecordStore store = simulation.openStore();
+                store.salvageRecords(DIGEST, ByteString.EMPTY, _ -> true);
+                salvaged.clear();
+
+                if (store.salvageRecord(DIGEST, expected.getKey(), salvaged::add)) {
+                    assertThat(salvaged).containsExactly(expected);
+                    salvageCount += store.isCustomerDamaged(DIGEST) ? 1 : 0;
+                } else {
+                    lossCount++;
+                }
+            }
+        }
+        assertThat(lossCount).isPositive();
+        assertThat(salvageCount).isGreaterThan(lossCount);
+    }
+
+    @Test
     void damageBelowTheRangeLosesNothingAcrossRestart() {
         for (String path : disk.listPaths()) {
             int offset = new String(disk.copyRawBytes(path), ISO_8859_1).indexOf(LARGE_VALUE);

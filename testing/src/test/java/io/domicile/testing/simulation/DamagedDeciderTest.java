@@ -11,7 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
     @Test
-    @ExpectedToFail(value = "The decision is only among the damaged records", withExceptions = KnownBugException.class)
     void releasesOtherPartOfCommittedTransaction() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
@@ -26,9 +25,8 @@ class DamagedDeciderTest {
             Response read = ExpirySteps.sendRequest(
                     script, TransferScript.createRead(transfers.payer).build());
 
-            KnownBugException.throwIf(
-                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
-            assertThat(read).matches(Response::hasTransaction);
+            assertThat(read.getFailure().getDetail()).isEmpty();
+            assertThat(read.getTransaction().getResults(0).getValue().toStringUtf8()).isEqualTo("90");
         });
     }
 }

@@ -242,6 +242,11 @@ record ObservedStore(
     }
 
     @Override
+    public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
+        return delegate.salvageRecord(digest, key, visitor);
+    }
+
+    @Override
     public boolean hasDelta(Digest digest, long baseSequence) {
         return delegate.hasDelta(digest, baseSequence);
     }

@@ -1,5 +1,7 @@
 package io.domicile.storage.segment.read;
 
+import io.domicile.storage.segment.file.CorruptDataException;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
 import io.domicile.storage.RecordStore.ScannedSlice;
@@ -121,6 +123,20 @@ final class RangeScanner {
             record = cursor.readNext();
         }
         return !cursor.hasSkippedData();
+    }
+
+    /** Implements {@code RecordStore.salvageRecord}, and returns false if the lookup has met unreadable data. */
+    boolean salvageRecord(Customer customer, byte[] key, Consumer<EncodedRecord> visitor) {
+        buffer.prepareScan(customer);
+        try {
+            EncodedRecord record = customer.findRecord(extentReader, key, /* needsValue= */ true);
+            if (record != null && !record.isDeleted()) {
+                visitor.accept(record);
+            }
+            return true;
+        } catch (CorruptDataException _) {
+            return false;
+        }
     }
 
     boolean hasDelta(Customer customer, long baseSequence) {

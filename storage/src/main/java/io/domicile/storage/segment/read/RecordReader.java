@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.read;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
@@ -239,14 +240,22 @@ public final class RecordReader implements AutoCloseable {
     }
 
     public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+        return runSalvage(
+                digest,
+                customer -> scanner.salvageRecords(customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
+    }
+
+    public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
+        return runSalvage(
+                digest, customer -> scanner.salvageRecord(customer, key.toByteArray(), record -> visitor.accept(record.decode())));
+    }
+
+    private boolean runSalvage(Digest digest, Predicate<Customer> salvage) {
         Customer customer = index.findVisible(digest);
         if (customer == null) {
             return true;
         }
-        boolean isReadable = readLayers(
-                customer,
-                true,
-                () -> scanner.salvageRecords(customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
+        boolean isReadable = readLayers(customer, true, () -> salvage.test(customer));
         if (!isReadable) {
             damage.markCustomer(customer);
         }
