@@ -1,5 +1,9 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.customer.Moves;
+import io.domicile.protocol.wire.TransactionResult;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.CustomerHeader;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
@@ -78,10 +82,13 @@ final class RecordRewrite implements ChangeObserver {
     /** Writes what a rewrite keeps of about {@code maxBytes} to {@code batch}. Returns the next key, or null after the last record. */
     static @Nullable ByteString scanLiveRecords(
             Customers customers, Digest digest, ByteString startKey, long maxBytes, ProtoWriter batch) {
-        long watermarkMillis = customers.getHeader(digest).getWatermarkMillis();
+        CustomerHeader header = customers.getHeader(digest);
+        long watermarkMillis = header.getWatermarkMillis();
+        Move purge = Moves.findUndecided(header.getPlacement());
+        boolean erasesReadNumbers = purge != null && purge.getErasesReadNumbers();
         RecordStore.ScannedSlice slice = customers.getStore().scanSlice(digest, startKey, 0, maxBytes, record -> {
             if (record.getExpiresAtMillis() == 0 || record.getExpiresAtMillis() > watermarkMillis) {
-                copyRecord(record, batch);
+                copyRecord(record, erasesReadNumbers, batch);
             }
             return true;
         });
@@ -114,7 +121,7 @@ final class RecordRewrite implements ChangeObserver {
     }
 
     /** The journal has old values. A stale timer or a resume point can have the key of a deleted record. */
-    private static void copyRecord(RecordView record, ProtoWriter batch) {
+    private static void copyRecord(RecordView record, boolean erasesReadNumbers, ProtoWriter batch) {
         Slice key = record.getKey();
         if (!SystemKeys.isSystemKey(key)) {
             record.writeTo(batch, Change.MUTATIONS_FIELD_NUMBER);
@@ -125,7 +132,7 @@ final class RecordRewrite implements ChangeObserver {
             batch.writeMessage(
                     Change.MUTATIONS_FIELD_NUMBER,
                     record.toMessage().toBuilder()
-                            .setValue(removeReadValues(record.getValue()))
+                            .setValue(removeReadValues(record.getValue(), erasesReadNumbers))
                             .build());
         } else if (SystemKeys.findJournalTime(key) == 0
                 && !Timers.isTimerKey(key)
@@ -135,7 +142,7 @@ final class RecordRewrite implements ChangeObserver {
     }
 
     /** The result still prevents a second execution. The sums of adds stay, so that the retry of a payment gets its answer. */
-    private static ByteString removeReadValues(Slice encodedResult) {
+    private static ByteString removeReadValues(Slice encodedResult, boolean erasesReadNumbers) {
         StoredResult result = encodedResult.parseMessage(StoredResult.parser());
         Response response = Slice.copyOf(result.getResponse()).parseMessage(Response.parser());
         // Releases before 0.4.0 did not set has_get.
@@ -145,6 +152,21 @@ final class RecordRewrite implements ChangeObserver {
                         ? !value.isEmpty()
                         : !SUM.matcher(value.toString(StandardCharsets.ISO_8859_1))
                                 .matches());
+        boolean isWithoutGet = result.getHasNoGet() || result.getCommandChecksum() != 0;
+        hasReadValue |= erasesReadNumbers && !isWithoutGet && mayHaveGet(response.getTransaction());
         return (hasReadValue ? result.toBuilder().setResponse(PURGED_RESPONSE).build() : result).toByteString();
+    }
+
+    /** A sum has the version of its transaction. So has the value of a get only after a put, whose result has no value. */
+    private static boolean mayHaveGet(TransactionResult transaction) {
+        boolean followsPut = false;
+        for (OperationResult result : transaction.getResultsList()) {
+            boolean isWritten = result.getVersion() == transaction.getVersion();
+            if (!result.getValue().isEmpty() && (followsPut || !isWritten)) {
+                return true;
+            }
+            followsPut |= isWritten && result.getValue().isEmpty();
+        }
+        return false;
     }
 }

@@ -292,6 +292,9 @@ final class Deduplicator {
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeVarint(StoredResult.COUNTER_FIELD_NUMBER, counter);
         resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
+        resultWriter.writeBool(
+                StoredResult.HAS_NO_GET_FIELD_NUMBER,
+                isStoredUnderKey(request, failure) && request.hasTransaction() && !hasGet(request));
         record.getValue().wrap(resultWriter.getSlice());
         // A delta selects records by version, and only a successful transaction has raised the header's.
         long version =
@@ -310,6 +313,7 @@ final class Deduplicator {
                 StoredResult.FINGERPRINT_FIELD_NUMBER, computeFingerprint(request, getKeyedCommand(request)));
         resultWriter.writeBytes(StoredResult.RESPONSE_FIELD_NUMBER, encodedResponse);
         resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));
+        resultWriter.writeBool(StoredResult.HAS_NO_GET_FIELD_NUMBER, !hasGet(request));
         resultWriter.writeBool(StoredResult.HAS_OWN_VERSION_FIELD_NUMBER, raisesVersion && !request.hasMutation());
         record.getKey().wrap(keys.encodeIdempotencyKey(request.getIdempotencyKey(), false));
         record.getValue().wrap(resultWriter.getSlice());

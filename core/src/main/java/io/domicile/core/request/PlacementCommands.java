@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.protocol.FeatureSet;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
@@ -221,6 +222,7 @@ final class PlacementCommands {
                 .setDestinationJurisdiction(destination)
                 .setDestinationHome(command.getPurge() ? placement.getHome() : command.getDestinationHome())
                 .setPurge(command.getPurge())
+                .setErasesReadNumbers(command.getPurge() && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL))
                 .setArrivalAttempt(
                         Moves.getArrivalAttempt(customer.getAppliedHeader().getGeneration(), placement))
                 .setEpoch(placement.getEpoch())

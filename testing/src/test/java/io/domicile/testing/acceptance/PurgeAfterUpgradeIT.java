@@ -20,9 +20,6 @@ class PurgeAfterUpgradeIT {
     private final Curl curl = new Curl(CLUSTER, "eu-1", "admin");
 
     @Test
-    @ExpectedToFail(
-            value = "A purge takes a number in such a result for the sum of an add",
-            withExceptions = KnownBugException.class)
     void erasesDeletedNumberFromStoredResult() {
         curl.createCustomer("eu:ada");
         curl.putRecord("eu:ada", "card", CARD_NUMBER);
@@ -35,7 +32,7 @@ class PurgeAfterUpgradeIT {
         CLUSTER.runUntilSuccess("customer purge eu:ada --yes --wait");
 
         String replay = sendOrder().body();
-        checkPromise(() -> assertThat(replay).doesNotContain(CARD_NUMBER));
+        assertThat(replay).doesNotContain(CARD_NUMBER).contains("a purge has erased");
     }
 
     /** The answer {@code outcome_unknown} is retryable, but final for a result whose values a purge has erased. */
