@@ -82,7 +82,7 @@ final class ChunkStager {
         } else if (data.getIndex() == 0 && !hasResumedChunks(customer, stagedStream, message.getChunk())) {
             counters.count(Counter.MOVE_RESUMPTIONS_REFUSED);
             sendAcknowledgement(message, createAcknowledgement(data, 0).setClosed(true));
-        } else if (customer.admitsContents() && !health.isBacklogged()) {
+        } else if (customer.admitsContents() && !health.isBacklogged() && !customer.exceedsIndex()) {
             counters.count(Counter.MOVE_CHUNKS_PIPELINED, proposedCount > committedCount ? 1 : 0);
             stageChunk(customer, message);
         }

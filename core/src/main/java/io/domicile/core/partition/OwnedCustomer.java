@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.storage.RecordStore;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ExpiryContext;
 import io.domicile.core.raft.Leader;
@@ -336,6 +337,12 @@ public final class OwnedCustomer implements ExpiryContext {
     /** Returns whether the replicas have disk space for the commit of a purge, and {@code rewriteBytes} for a second copy of the records. */
     public boolean admitsPurge(long rewriteBytes) {
         return admitsContents() && partition.getFreeSpace().admitsRewrite(rewriteBytes);
+    }
+
+    /** Returns whether the customer has no header yet, and this shard's index has no room for one. */
+    public boolean exceedsIndex() {
+        RecordStore store = customers.getStore();
+        return getHeader().getSequence() == 0 && store.getIndexBytes() >= store.getIndexLimitBytes();
     }
 
     public boolean admitsErasure() {

@@ -458,9 +458,7 @@ final class WriteExecutor {
             }
             return refusal;
         }
-        if (request.getCommandCase() == Request.CommandCase.CREATE_CUSTOMER
-                && customer.getHeader().getSequence() == 0
-                && store.getIndexBytes() >= store.getIndexLimitBytes()) {
+        if (request.getCommandCase() == Request.CommandCase.CREATE_CUSTOMER && customer.exceedsIndex()) {
             Response.Builder refusal = Failures.createUnavailable(
                     "the customer index of shard " + localShard + " is full; raise memory_mib or add a node");
             refusal.getFailureBuilder().setOutOfSpace(true);

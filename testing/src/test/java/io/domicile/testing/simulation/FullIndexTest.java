@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.wire.MoveState;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,16 +32,19 @@ class FullIndexTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a creation checks the bound of the index", withExceptions = KnownBugException.class)
     void admitsNoArrival() {
         FaultScript.run(script -> {
             restartNodes(script, US, 0);
 
-            script.startMove(EU, US);
+            int attempt = script.startMove(EU, US);
             script.runForMillis(20_000);
 
             int owner = script.cluster.monitor.getTracker(script.customer).getOwner();
-            KnownBugException.throwIf(owner == US, "the customer has arrived in a full index");
+            assertThat(owner).isEqualTo(EU);
+            script.write(EU, "key", "new");
+
+            restartNodes(script, US, 1 << 20);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 
