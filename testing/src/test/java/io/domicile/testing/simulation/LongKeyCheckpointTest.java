@@ -41,13 +41,10 @@ class LongKeyCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each new key is looked up through more metadata than the cache holds",
-            withExceptions = KnownBugException.class)
     void readsLittleForLongKeys() {
         List<Long> readCounts = countReads(RECORD_BYTES);
 
-        checkPromise(() -> assertThat(readCounts).allMatch(readCount -> readCount <= MAX_READ_COUNT));
+        assertThat(readCounts).allMatch(readCount -> readCount <= MAX_READ_COUNT);
     }
 
     /** Returns the number of disk reads of each checkpoint. */
