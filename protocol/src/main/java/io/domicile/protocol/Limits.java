@@ -19,6 +19,10 @@ public final class Limits {
     public static final int MIN_INTENT_TIMEOUT_MILLIS = 500;
 
     public static final int MAX_INTENT_TIMEOUT_MILLIS = 4_000;
+
+    /** The longest time by which a large transaction on a slow link postpones the timeout of its intents. */
+    public static final int MAX_INTENT_EXTENSION_MILLIS = 40_000;
+
     public static final int MAX_DECISIONS_PER_REQUEST = 256;
 
     /** For so long, by its watermark, a customer remembers the counterparts of a transaction. */

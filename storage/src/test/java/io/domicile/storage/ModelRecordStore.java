@@ -1,6 +1,5 @@
 package io.domicile.storage;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
@@ -19,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -299,7 +299,9 @@ public final class ModelRecordStore implements RecordStore {
 
     @Override
     public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
-        Optional.ofNullable(customers.get(digest)).map(customer -> customer.records.get(key)).ifPresent(visitor);
+        Optional.ofNullable(customers.get(digest))
+                .map(customer -> customer.records.get(key))
+                .ifPresent(visitor);
         return !isCustomerDamaged(digest);
     }
 

@@ -44,6 +44,10 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatedTransaction<T> {
     private static final int BACKOFF_FACTOR = 8;
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** Half of 10 Mbit/s, divided among the upload and two followers. */
+    private static final int MIN_BYTES_PER_MILLISECOND = 200;
+
     private static final Failure MISSING_MARKER = Requests.createFailure(
             FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer has no marker of the transaction");
     private static final Failure POSSIBLY_UNDONE = TransactionParts.addPartIndex(
@@ -57,6 +61,7 @@ final class CoordinatedTransaction<T> {
     private record Reply<T>(
             T result,
             long partTime,
+            long ballot,
             boolean needsLinks,
             boolean isReadUndone,
             @Nullable Failure failure) {}
@@ -72,6 +77,7 @@ final class CoordinatedTransaction<T> {
     private long attemptStartNanos;
     private long maxBackoffNanos;
     private long minPrepareTime;
+    private int extensionMillis;
 
     /** Until then, the first customer's residence is confirmed, so later parts may carry its idempotency key. */
     private long firstKeyExpiryNanos;
@@ -118,6 +124,7 @@ final class CoordinatedTransaction<T> {
                 .setDeciderDigestLow(decider.low())
                 .setMinTime(minPrepareTime)
                 .setTimeoutMillis(intentTimeoutMillis)
+                .setExtensionMillis(extensionMillis)
                 .setTakesOnlyLock(deciderIndex == 1)
                 .addAllParticipantDigests(
                         deciderIndex == 1
@@ -191,7 +198,7 @@ final class CoordinatedTransaction<T> {
         for (int index = 0; index < deciderIndex; index++) {
             Digest digest = transaction.parts.get(index).digest();
             long prepareTime = prepared.get(index).partTime();
-            decide.setBallot(Math.min(decide.getBallot(), prepareTime))
+            decide.setBallot(Math.min(decide.getBallot(), prepared.get(index).ballot()))
                     .setMaxPrepareTime(Math.max(decide.getMaxPrepareTime(), prepareTime))
                     .addParticipantDigests(digest.high())
                     .addParticipantDigests(digest.low());
@@ -308,6 +315,9 @@ final class CoordinatedTransaction<T> {
 
     private void retryAfterConflict(int index, Reply<T> reply, Failure failure) {
         Conflict conflict = failure.getConflict();
+        if (!conflict.hasHolder()) {
+            extensionMillis = Math.max(extensionMillis, computeExtensionMillis());
+        }
         Runnable retry = () -> {
             // A later attempt could have its decide in flight at the deadline, and end with an unknown outcome.
             if (coordinator.clock.getMonotonicNanos() - startNanos < coordinator.timeoutNanos * 9 / 10) {
@@ -333,6 +343,15 @@ final class CoordinatedTransaction<T> {
             intentTimeoutMillis = Math.min(2 * intentTimeoutMillis, Limits.MAX_INTENT_TIMEOUT_MILLIS);
         }
         retry.run();
+    }
+
+    /** Returns how much longer the locks of the next attempt must last, if the size of the parts explains the duration of this one. */
+    private int computeExtensionMillis() {
+        long attemptMillis = TimeUnit.NANOSECONDS.toMillis(coordinator.clock.getMonotonicNanos() - attemptStartNanos);
+        long millis = Math.min(2 * attemptMillis, transaction.computeByteCount() / MIN_BYTES_PER_MILLISECOND);
+        return millis < Limits.MAX_INTENT_TIMEOUT_MILLIS
+                ? 0
+                : (int) Math.min(millis, Limits.MAX_INTENT_EXTENSION_MILLIS);
     }
 
     /**
@@ -487,6 +506,7 @@ final class CoordinatedTransaction<T> {
         return new Reply<>(
                 coordinator.decoder.apply(call, response),
                 response.getPartTime(),
+                response.getBallot(),
                 response.needsLinks(),
                 response.isReadUndone(),
                 response.hasFailure() ? TransactionParts.addPartIndex(response.getFailure(), index) : null);

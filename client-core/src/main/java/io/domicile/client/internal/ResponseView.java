@@ -39,6 +39,7 @@ public final class ResponseView {
     private int home;
     private long clockReading;
     private long partTime;
+    private long ballot;
     private boolean needsLinks;
     private boolean isReadUndone;
     private int incarnation;
@@ -79,6 +80,7 @@ public final class ResponseView {
         home = 0;
         clockReading = 0;
         partTime = 0;
+        ballot = 0;
         needsLinks = false;
         isReadUndone = false;
         incarnation = 0;
@@ -132,6 +134,10 @@ public final class ResponseView {
 
     long getPartTime() {
         return partTime;
+    }
+
+    long getBallot() {
+        return Math.max(partTime, ballot);
     }
 
     boolean needsLinks() {
@@ -198,6 +204,7 @@ public final class ResponseView {
             case (Response.HOME_FIELD_NUMBER << 3) | VARINT -> home = (int) reader.readVarint();
             case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
+            case (Response.BALLOT_FIELD_NUMBER << 3) | FIXED64 -> ballot = reader.readFixed64();
             case (Response.NEEDS_LINKS_FIELD_NUMBER << 3) | VARINT -> needsLinks = reader.readVarint() != 0;
             case (Response.IS_READ_UNDONE_FIELD_NUMBER << 3) | VARINT -> isReadUndone = reader.readVarint() != 0;
             case (Response.INCARNATION_FIELD_NUMBER << 3) | VARINT -> incarnation = (int) reader.readVarint();

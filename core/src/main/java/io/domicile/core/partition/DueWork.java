@@ -1,10 +1,12 @@
 package io.domicile.core.partition;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Intent;
 import io.domicile.protocol.wire.Work;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +33,7 @@ public final class DueWork implements ApplySubscriber {
         }
     }
 
-    /** No due time is set further ahead. */
+    /** No due time is set further ahead, except that of an intent with a ballot. */
     private static final long MAX_DELAY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private static final int SLOT_COUNT = 512;
@@ -57,6 +59,14 @@ public final class DueWork implements ApplySubscriber {
     /** Returns whether {@code dueTime} has passed at {@code time}, or is from before the clocks were set back. */
     public static boolean isDue(long dueTime, long time) {
         return dueTime != 0 && (dueTime <= time || dueTime - time > MAX_DELAY_MICROS);
+    }
+
+    /** Like {@link #isDue}. {@link #pollDueCustomers} can also list an extended intent that is not due yet. */
+    public static boolean isIntentDue(Intent intent, long time) {
+        long maxExtensionMicros =
+                intent.getBallot() == 0 ? 0 : TimeUnit.MILLISECONDS.toMicros(Limits.MAX_INTENT_EXTENSION_MILLIS);
+        long dueTime = intent.getDueTime();
+        return dueTime != 0 && (dueTime <= time || dueTime - time > MAX_DELAY_MICROS + maxExtensionMicros);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.domicile.core.partition;
 
-import io.domicile.storage.RecordStore;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ExpiryContext;
 import io.domicile.core.raft.Leader;
@@ -23,6 +22,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.LogPriority;
+import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,7 @@
 package io.domicile.core.partition;
 
-import io.domicile.core.customer.Moves;
-import io.domicile.protocol.wire.TransactionResult;
-import io.domicile.protocol.wire.Move;
-import io.domicile.protocol.wire.CustomerHeader;
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
@@ -14,10 +11,13 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredResult;
+import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.RecordStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;

@@ -37,7 +37,10 @@ final class ClientTimes {
         if (request.hasTransactionControl()) {
             TransactionControl control = request.toMessage().getTransactionControl();
             return Math.max(
-                    control.getResolve().getDecisionTime(), control.getInquire().getPrepareTime());
+                    control.getResolve().getDecisionTime(),
+                    Math.max(
+                            control.getInquire().getPrepareTime(),
+                            control.getInquire().getBallot()));
         }
         TransactionPart part = request.getPart();
         return Math.max(part.getPrepare().getMinTime(), part.getDecide().getMaxPrepareTime());

@@ -1,6 +1,5 @@
 package io.domicile.core.request;
 
-import io.domicile.protocol.FeatureSet;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
@@ -12,6 +11,7 @@ import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;

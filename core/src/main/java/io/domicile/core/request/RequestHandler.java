@@ -514,9 +514,11 @@ public final class RequestHandler {
 
         @Override
         protected boolean needsIntactRecords(CustomerHeader header) {
-            boolean isUnrepairable = customers.isUnrepairable(new Digest(request.getDigestHigh(), request.getDigestLow()));
+            boolean isUnrepairable =
+                    customers.isUnrepairable(new Digest(request.getDigestHigh(), request.getDigestLow()));
             return request.hasTransactionControl()
-                    ? ControlExecutor.needsIntactRecords(request.toMessage().getTransactionControl(), header.getWork(), isUnrepairable)
+                    ? ControlExecutor.needsIntactRecords(
+                            request.toMessage().getTransactionControl(), header.getWork(), isUnrepairable)
                     : Requests.needsIntactRecords(request.toMessage())
                             && !(Requests.unblocksErasure(request.toMessage()) && isUnrepairable);
         }

@@ -1,7 +1,5 @@
 package io.domicile.core.transaction;
 
-import io.domicile.protocol.wire.StoredRecord;
-import java.util.OptionalLong;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
@@ -30,6 +28,7 @@ import io.domicile.protocol.wire.LinkPage;
 import io.domicile.protocol.wire.Resolve;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredDecision;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionLink;
@@ -38,6 +37,7 @@ import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -268,8 +268,8 @@ public final class ControlExecutor {
             // and a recovery that has lost the creation refuses the transaction.
             return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
         }
-        // The ballot of the transaction is at most the time of this prepare.
-        long fenceBallot = Math.max(work.getFenceBallot(), inquiry.getPrepareTime());
+        // The ballot of the transaction is at most that of this part.
+        long fenceBallot = Math.max(work.getFenceBallot(), Math.max(inquiry.getPrepareTime(), inquiry.getBallot()));
         Works.raiseCommitTime(header, fenceBallot);
         return proposeChange(customer, work.toBuilder().setFenceBallot(fenceBallot), responder);
     }
@@ -313,7 +313,8 @@ public final class ControlExecutor {
                 customer.getDigest(), TransactionKeys.encodeDecisionKey(id).toByteString(), decisions::add);
         // Even an outdated record proves the commit.
         if (!decisions.isEmpty()) {
-            return OptionalLong.of(decodeDecisionTime(Slice.copyOf(decisions.getFirst().getValue())));
+            return OptionalLong.of(
+                    decodeDecisionTime(Slice.copyOf(decisions.getFirst().getValue())));
         }
         return isCertain ? OptionalLong.of(0) : OptionalLong.empty();
     }

@@ -49,7 +49,7 @@ public final class DueCustomerFinder {
                 Work work = customers.getHeader(digest).getWork();
                 target.add(new DueCustomer(
                         digest,
-                        DueWork.isDue(work.getIntent().getDueTime(), time) ? work.getIntent() : null,
+                        DueWork.isIntentDue(work.getIntent(), time) ? work.getIntent() : null,
                         DueWork.isDue(work.getCleanupTime(), time)));
             }
         }

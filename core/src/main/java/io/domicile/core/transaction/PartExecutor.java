@@ -101,7 +101,10 @@ public final class PartExecutor {
             counters.count(Counter.INTENTS_PREPARED);
             Prepare prepare = part.getPrepare();
             Works.raiseCommitTime(header, prepare.getMinTime());
+            // The ballot precedes the timeout, so the fence of an inquiry raises no commit time above the clocks.
+            long extendedTime = medianTime + computeExtensionMicros(prepare);
             work.setIntent(Intent.newBuilder()
+                    .setBallot(extendedTime > Math.max(medianTime, header.getCommitTime()) ? extendedTime : 0)
                     .setTransactionId(part.getId())
                     .setDeciderDigestHigh(prepare.getDeciderDigestHigh())
                     .setDeciderDigestLow(prepare.getDeciderDigestLow())
@@ -109,9 +112,20 @@ public final class PartExecutor {
                     .setPrepareTime(header.getCommitTime())
                     .setPartCount(part.getPartCount())
                     .setNeedsLinks(needsLinks(part))
-                    .setDueTime(medianTime + TimeUnit.MILLISECONDS.toMicros(prepare.getTimeoutMillis())));
+                    .setDueTime(extendedTime + TimeUnit.MILLISECONDS.toMicros(prepare.getTimeoutMillis())));
         }
         Works.setWork(header, work, medianTime);
+    }
+
+    /** Returns the {@code Response.ballot} of a part that has updated {@code header}. */
+    public static long getBallot(HeaderView header) {
+        return Works.getWork(header).getIntent().getBallot();
+    }
+
+    private long computeExtensionMicros(Prepare prepare) {
+        return localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)
+                ? TimeUnit.MILLISECONDS.toMicros(prepare.getExtensionMillis())
+                : 0;
     }
 
     /** Returns the buffer for the mutations that a part applies when it commits. */

@@ -79,6 +79,7 @@ public final class WorkAgent {
         Inquire.Builder inquiry = Inquire.newBuilder()
                 .setId(intent.getTransactionId())
                 .setPrepareTime(intent.getPrepareTime())
+                .setBallot(intent.getBallot())
                 .setSearchedTime(searchedTime);
         return sendControl(decider, TransactionControl.newBuilder().setInquire(inquiry))
                 .thenCompose(result -> result.getSearchedTime() != 0

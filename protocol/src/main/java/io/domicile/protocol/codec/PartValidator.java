@@ -59,7 +59,8 @@ final class PartValidator {
                         && isTime(control.getResolve().getDecisionTime());
             case INQUIRE ->
                 isValid(control.getInquire().getId())
-                        && isTime(control.getInquire().getPrepareTime());
+                        && isTime(control.getInquire().getPrepareTime())
+                        && isTime(control.getInquire().getBallot());
             case FORGET ->
                 control.getForget().getIdsCount() <= Limits.MAX_DECISIONS_PER_REQUEST
                         && control.getForget().getIdsList().stream().allMatch(PartValidator::isValid);
@@ -79,6 +80,7 @@ final class PartValidator {
         return isTime(prepare.getMinTime())
                 && prepare.getTimeoutMillis() >= Limits.MIN_INTENT_TIMEOUT_MILLIS
                 && prepare.getTimeoutMillis() <= Limits.MAX_INTENT_TIMEOUT_MILLIS
+                && Integer.compareUnsigned(prepare.getExtensionMillis(), Limits.MAX_INTENT_EXTENSION_MILLIS) <= 0
                 && !Digest.isCatalog(prepare.getDeciderDigestHigh(), prepare.getDeciderDigestLow())
                 && areValidParticipants(prepare.getParticipantDigestsList());
     }

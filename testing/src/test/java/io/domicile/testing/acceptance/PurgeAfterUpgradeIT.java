@@ -1,14 +1,11 @@
 package io.domicile.testing.acceptance;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purge erases the values in results that release 0.3.0 has stored. */
 class PurgeAfterUpgradeIT {

@@ -4,9 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.Response;
-import io.domicile.testing.KnownBugException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
@@ -26,7 +24,8 @@ class DamagedDeciderTest {
                     script, TransferScript.createRead(transfers.payer).build());
 
             assertThat(read.getFailure().getDetail()).isEmpty();
-            assertThat(read.getTransaction().getResults(0).getValue().toStringUtf8()).isEqualTo("90");
+            assertThat(read.getTransaction().getResults(0).getValue().toStringUtf8())
+                    .isEqualTo("90");
         });
     }
 }

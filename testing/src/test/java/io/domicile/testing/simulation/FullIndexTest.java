@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.protocol.wire.MoveState;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.testing.KnownBugException;
+import io.domicile.protocol.wire.MoveState;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullIndexTest {
     @Test

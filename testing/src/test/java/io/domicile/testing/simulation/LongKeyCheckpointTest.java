@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,14 +11,12 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.SegmentStore;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A checkpoint that reads the disk many times per new record falls behind, and its shard then refuses all customers' writes.

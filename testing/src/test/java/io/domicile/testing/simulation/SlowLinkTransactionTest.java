@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,16 +7,12 @@ import com.google.protobuf.ByteString;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.protocol.wire.Failure;
-import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionResult;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The largest transaction across customers, on the slowest supported link. */
 class SlowLinkTransactionTest {
@@ -29,9 +24,6 @@ class SlowLinkTransactionTest {
     private static final int TIMEOUT_MILLIS = 20_000;
 
     @Test
-    @ExpectedToFail(
-            value = "An intent times out after 4 s, whatever the size of its transaction",
-            withExceptions = KnownBugException.class)
     void commitsWithinRequestTimeout() {
         FaultScript.runWithOnlyNeighbors(PART_COUNT, ShardSettings.DEFAULT, script -> {
             script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
@@ -44,12 +36,7 @@ class SlowLinkTransactionTest {
             startCoordinator(script.cluster).transactAcross(script.neighbors, parts, outcome::complete);
             script.waitUntil(outcome::isDone);
 
-            Failure failure = outcome.join().failure();
-            if (failure != null) {
-                assertThat(failure.getCode())
-                        .isIn(FailureCode.FAILURE_CODE_UNAVAILABLE, FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
-            }
-            checkPromise(() -> assertThat(failure).isNull());
+            assertThat(outcome.join().failure()).isNull();
         });
     }
 

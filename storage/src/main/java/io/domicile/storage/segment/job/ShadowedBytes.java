@@ -1,6 +1,5 @@
 package io.domicile.storage.segment.job;
 
-import java.util.function.Predicate;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.RecordCursor;
@@ -8,6 +7,7 @@ import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.Memtable;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
+import java.util.function.Predicate;
 
 /**
  * Estimates what a merge of all runs of a customer would drop: overwritten, deleted and expiring records, and the metadata of
@@ -65,7 +65,8 @@ final class ShadowedBytes {
                 byteCount += record.getLengthBytes() / (expiresSoon ? 1 : 2);
             } else if (isLarge || record.isDeleted()) {
                 int weight = (isMajor.test(record) ? majorSample : minorSample).takeWeight();
-                EncodedRecord shadowed = weight == 0 ? null : reader.findRecord(extents, 0, extents.length, record.copyKey());
+                EncodedRecord shadowed =
+                        weight == 0 ? null : reader.findRecord(extents, 0, extents.length, record.copyKey());
                 byteCount += shadowed == null ? 0 : (long) weight * shadowed.getLengthBytes();
             } else if (mayContainKey(reader, extents, filters, record.hashKey())) {
                 byteCount += record.getLengthBytes();

@@ -1,10 +1,9 @@
 package io.domicile.storage.segment.read;
 
-import io.domicile.storage.segment.file.CorruptDataException;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
 import io.domicile.storage.RecordStore.ScannedSlice;
+import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Customer;
@@ -13,6 +12,7 @@ import io.domicile.storage.segment.index.DeletedRanges.Range;
 import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.MergingCursor;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.domicile.storage.segment.read;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
@@ -29,6 +28,7 @@ import io.domicile.storage.segment.run.ExtentReader;
 import io.domicile.storage.segment.run.ExtentSource.MissException;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -242,12 +242,15 @@ public final class RecordReader implements AutoCloseable {
     public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
         return runSalvage(
                 digest,
-                customer -> scanner.salvageRecords(customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
+                customer -> scanner.salvageRecords(
+                        customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
     }
 
     public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
         return runSalvage(
-                digest, customer -> scanner.salvageRecord(customer, key.toByteArray(), record -> visitor.accept(record.decode())));
+                digest,
+                customer ->
+                        scanner.salvageRecord(customer, key.toByteArray(), record -> visitor.accept(record.decode())));
     }
 
     private boolean runSalvage(Digest digest, Predicate<Customer> salvage) {
