@@ -23,7 +23,7 @@ final class ShadowedBytes {
     private static final Extent[] NO_EXTENTS = {};
 
     /** A large customer's metadata may exceed the cache, so that each lookup reads the disk once per run. */
-    private static final int MAX_SAMPLE_SIZE = 256;
+    private static final int MAX_SAMPLE_SIZE = 64;
 
     /** Selects evenly spaced records, and all of at most {@link #MAX_SAMPLE_SIZE}. */
     private static final class Sample {
