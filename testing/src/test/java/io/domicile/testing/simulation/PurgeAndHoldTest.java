@@ -205,8 +205,8 @@ class PurgeAndHoldTest {
             Operation.Builder token = script.createOperation(OperationType.OPERATION_TYPE_PUT, "token")
                     .setTtlSeconds(10);
             for (Request request : List.of(
-                    script.createPut("read", ("read-" + SECRET).repeat(2)),
-                    script.createPut("key", ("key-" + SECRET).repeat(2)),
+                    script.createPut("read", ("read-" + SECRET).repeat(3)),
+                    script.createPut("key", ("key-" + SECRET).repeat(3)),
                     script.createPut("key", "new"),
                     script.createTransaction(token),
                     payment,
