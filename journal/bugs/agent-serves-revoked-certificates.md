@@ -15,7 +15,10 @@ because `backup seed` runs then. If the nodes refuse its certificate, it serves 
 **Cost.** The agent makes one handshake per node every 10 s. After a restart without any node, `backup verify` is `unavailable`. An agent that outlives its
 region must be replaced, which discards its history. A node that was removed while the agent was down can still seed from it while no node answers.
 
-**Open.** A node on an empty disk counts as a region, because a client's handshake does not say whether the node has a trusted replica (`OutdatedMapAgentIT`).
+The second version counted a node on an empty disk as a region, so that node and one that had missed the revocation admitted the user (`OutdatedMapAgentIT`). The handshake
+now says whether the node has a trusted replica, and the agent applies the nodes' own rule: two trusted regions, or all three. A node of 0.4.0 does not say it, and counts as trusted.
+That test then showed a second cause: `cert revoke` returned when only the catalog had the revocation, so nodes that were killed at once restarted without it in their maps.
+The command now waits up to 10 s for the reachable nodes to store it.
 
 **Test.** `BackupAccessIT.restartedAgentServesOnlyNodesUntilItKnowsTheRevocations`, `agentThatTheNodesRefuseServesNobody` and
 `MapEditsTest.refusesReplacementOfRegionWithActiveBackupAgent`.

@@ -1,6 +1,7 @@
 package io.domicile.core;
 
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Bootstrap;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.Partition;
@@ -33,6 +34,7 @@ final class OperatorCommands {
     private final HolderRegistry holders;
     private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
+    private final Bootstrap bootstrap;
     private final StatusScanner scanner;
     private final TopologyEncoder topologyEncoder;
 
@@ -47,7 +49,8 @@ final class OperatorCommands {
             Customers customers,
             HolderRegistry holders,
             RecoveryCoordinator recovery,
-            MoveDriver driver) {
+            MoveDriver driver,
+            Bootstrap bootstrap) {
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
@@ -57,6 +60,7 @@ final class OperatorCommands {
         this.holders = holders;
         this.recovery = recovery;
         this.driver = driver;
+        this.bootstrap = bootstrap;
         topologyEncoder = new TopologyEncoder(localShard, computeQueue);
         scanner = new StatusScanner(scheduler, partitions, customers, driver);
     }
@@ -127,6 +131,7 @@ final class OperatorCommands {
                 .setIndexLimitBytes(store.getIndexLimitBytes())
                 .setDiskFull(health.isDiskFull())
                 .setSlow(health.isSlow())
+                .setAwaitsFoundingConfirmation(bootstrap.awaitsOperator())
                 .setRecovery(recovery.getStatus())
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
                 .addAllHolders(holders.listHolders())

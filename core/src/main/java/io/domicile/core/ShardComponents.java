@@ -405,7 +405,8 @@ final class ShardComponents {
                 customers,
                 holders,
                 recovery,
-                moveDriver);
+                moveDriver,
+                bootstrap);
     }
 
     private PeerInbox createPeerInbox() {

@@ -253,6 +253,7 @@ public final class Acceptor {
                 ? startWelcome(hello)
                         .setTopologyJsonBytes(encodeTopology(topology, hello.getAcceptsNewMapFields()))
                         .setClusterSecret(clusterSecret)
+                        .setMaps(MapOffer.newBuilder().setHasTrustedReplica(topologySource.hasTrustedReplica()))
                         .build()
                 : startWelcome(hello).build();
     }

@@ -57,10 +57,17 @@ public final class Connector {
     public static final class ClusterDescription {
         private final Topology topology;
         private final byte[] clusterSecret;
+        private final boolean lacksTrustedReplica;
 
         private ClusterDescription(Welcome welcome) throws IOException {
             topology = Json.createTopologyReader().readValue(welcome.getTopologyJson());
             clusterSecret = welcome.getClusterSecret().toByteArray();
+            lacksTrustedReplica = welcome.hasMaps() && !welcome.getMaps().getHasTrustedReplica();
+        }
+
+        /** Returns whether the node says that its disk is new or restored, so that its topology can lack revocations. */
+        public boolean lacksTrustedReplica() {
+            return lacksTrustedReplica;
         }
 
         public Topology getTopology() {

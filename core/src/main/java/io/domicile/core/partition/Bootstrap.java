@@ -54,6 +54,7 @@ public final class Bootstrap {
     private final BitSet confirmedPartitions = new BitSet();
 
     private boolean hasLoggedWait;
+    private boolean hasAskedOperator;
 
     private record EmptyReply(int replicaId, BootstrapReply body) {}
 
@@ -190,7 +191,19 @@ public final class Bootstrap {
     private boolean tryConfirmFounding(BootstrapReply firstReply, BootstrapReply secondReply) {
         return firstReply.getConfirmedAsNew()
                 && secondReply.getConfirmedAsNew()
-                && (!mayHaveFormed(firstReply, secondReply) || operatorConfirmation.getAsBoolean());
+                && (!mayHaveFormed(firstReply, secondReply) || askOperator());
+    }
+
+    private boolean askOperator() {
+        hasAskedOperator = true;
+        return operatorConfirmation.getAsBoolean();
+    }
+
+    /** Returns whether this shard has refused to found the jurisdiction, and no operator has confirmed the founding since. */
+    public boolean awaitsOperator() {
+        return hasAskedOperator
+                && !isBootstrapConfirmed()
+                && partitions.getAll().stream().anyMatch(this::isPending);
     }
 
     /** Three empty disks may have replaced all that had data, which only other jurisdictions remember. */

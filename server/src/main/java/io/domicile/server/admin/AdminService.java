@@ -141,8 +141,7 @@ public final class AdminService {
                         view);
             }
             case AdminRequest.InspectNode inspect -> inspectNode(session, inspect.node());
-            case AdminRequest.RevokeUser revoke ->
-                session.updateMap(topology -> MapEdits.revokeUser(topology, revoke.user()));
+            case AdminRequest.RevokeUser revoke -> revokeUser(session, caller, revoke.user());
             case AdminRequest.ConfigureFeed feed ->
                 updateMapEverywhere(
                         session, topology -> MapEdits.configureFeed(topology, jurisdiction, feed.retentionSeconds()));
@@ -160,6 +159,14 @@ public final class AdminService {
             case AdminRequest.RecordRecovery recovery -> history.recordRecovery(session, caller, recovery);
             case AdminRequest.ReadHistory _ -> history.readHistory(session);
         };
+    }
+
+    /** A restarted node or agent learns of revocations from the stored maps. The wait for those would close a revoked caller's connection. */
+    private Topology revokeUser(CatalogSession session, Identity caller, Topology.User user) {
+        Function<Topology, Topology.Jurisdiction> edit = topology -> MapEdits.revokeUser(topology, user);
+        return user.equals(new Topology.User(caller.region(), caller.name()))
+                ? session.updateMap(edit)
+                : updateMapEverywhere(session, edit);
     }
 
     /** An agent that has just been stopped counts as running for a few seconds. */

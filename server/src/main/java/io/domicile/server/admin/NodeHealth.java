@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the shards of one node report.
  *
- * @param state {@code up}, {@code slow}, {@code waiting_for_peers}, {@code catching_up}, {@code recovering} or {@code unreachable}
+ * @param state {@code up}, {@code slow}, {@code waiting_for_peers}, {@code waiting_for_founding_confirmation}, {@code catching_up}, {@code recovering} or {@code unreachable}
  * @param diskFull the data volume has no space left
  * @param damagedCustomerCount the customers whose records the node is repairing from another replica
  * @param unrepairableCustomerCount those of them that are damaged on every replica
@@ -55,6 +55,8 @@ public record NodeHealth(
         String state;
         if (shards.size() < topology.shardCount()) {
             state = UNREACHABLE;
+        } else if (shards.stream().anyMatch(ShardStatus::getAwaitsFoundingConfirmation)) {
+            state = "waiting_for_founding_confirmation";
         } else if (groups.stream().anyMatch(GroupStatus::getRecovering)
                 || !hasOpenedAllReplicas(topology, node.id(), shards)) {
             state = "recovering";

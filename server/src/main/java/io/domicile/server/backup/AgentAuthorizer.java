@@ -6,6 +6,7 @@ import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.server.net.MapGossip;
 import io.domicile.transport.Connector;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.Identity;
@@ -13,7 +14,6 @@ import io.domicile.transport.TlsContexts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,15 +22,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until nodes of two regions have
- * sent theirs. Until then, the stored map's nodes are served, since {@code backup seed} runs then. Thread-safe.
+ * Decides who may read an agent's repository. The stored map can lack revocations, so users wait until two regions with trusted disks,
+ * or all three, have sent theirs. Until then, the stored map's nodes are served, since {@code backup seed} runs then. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A survey never fails, and the schedule ends with the process.
 final class AgentAuthorizer {
     private static final long SURVEY_INTERVAL_SECONDS = 10;
-
-    /** One region can have been down during a revocation. */
-    private static final int CONFIRMING_REGION_COUNT = 2;
 
     private enum MapState {
         UNKNOWN,
@@ -44,7 +41,7 @@ final class AgentAuthorizer {
     private final TlsContexts tls;
     private final DomicileClient client;
     private final EventLoop loop = EventLoops.createGroup("backup-survey", 1).next();
-    private final Set<String> answeredRegions = new HashSet<>();
+    private final Map<String, Boolean> trustByRegion = new HashMap<>();
     private volatile MapState mapState = MapState.UNKNOWN;
     private volatile @Nullable Topology receivedTopology;
     private CompletableFuture<Void> survey = CompletableFuture.completedFuture(null);
@@ -92,7 +89,7 @@ final class AgentAuthorizer {
         } else if (!isMapSufficient(caller)) {
             throw new DomicileException(
                     ErrorCode.UNAVAILABLE,
-                    "it has reached fewer than two regions since its start, so it may lack revocations");
+                    "it has reached fewer than two regions with trusted disks since its start, so it may lack revocations");
         } else if (caller.role() == Role.NODE
                 && topology.findNode(caller.name()).isEmpty()) {
             throw new DomicileException(
@@ -127,8 +124,8 @@ final class AgentAuthorizer {
             if (answer.isSuccess()) {
                 client.updateTopology(answer.getNow().getTopology());
                 receivedTopology = answer.getNow().getTopology();
-                answeredRegions.add(region);
-                if (answeredRegions.size() >= CONFIRMING_REGION_COUNT) {
+                trustByRegion.merge(region, !answer.getNow().lacksTrustedReplica(), Boolean::logicalOr);
+                if (MapGossip.hasAllRevocations(trustByRegion.values())) {
                     mapState = MapState.CONFIRMED;
                     result.complete(null);
                 }
@@ -136,7 +133,7 @@ final class AgentAuthorizer {
             if (!result.isDone() && answers.stream().allMatch(Future::isDone)) {
                 if (answers.stream().anyMatch(each -> !each.isSuccess() && isRevocation(each.cause()))) {
                     mapState = MapState.REFUSED;
-                    answeredRegions.clear();
+                    trustByRegion.clear();
                 } else if (mapState == MapState.UNKNOWN) {
                     mapState = MapState.STORED;
                 }

@@ -7,6 +7,7 @@ import io.domicile.transport.TlsContexts;
 import io.domicile.transport.TopologySource;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -216,10 +217,19 @@ public final class MapGossip {
     private void recordLocalReply(int senderRegionIndex, boolean hasTrustedReplica) {
         trustByRegion.merge(senderRegionIndex, hasTrustedReplica, Boolean::logicalOr);
         trustByRegion.merge(regionIndex, source.hasTrustedReplica(), Boolean::logicalOr);
-        if (trustByRegion.size() == Topology.REGION_COUNT
-                || Collections.frequency(trustByRegion.values(), true) > Topology.REGION_COUNT / 2) {
+        if (hasAllRevocations(trustByRegion.values())) {
             firstLocalExchange.complete(null);
         }
+    }
+
+    /**
+     * Returns whether the maps of some regions have every revocation that still exists. One region can have been down during it.
+     *
+     * @param regionTrusts for each region that has answered, whether a node with a trusted replica did
+     */
+    public static boolean hasAllRevocations(Collection<Boolean> regionTrusts) {
+        return regionTrusts.size() == Topology.REGION_COUNT
+                || Collections.frequency(regionTrusts, true) > Topology.REGION_COUNT / 2;
     }
 
     private void runOnLoop(Runnable task) {

@@ -1,5 +1,8 @@
 package io.domicile.testing.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.domicile.cli.connection.BackupClient;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
@@ -7,14 +10,12 @@ import io.domicile.cli.console.Polling;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Topology;
-import io.domicile.testing.KnownBugException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent that restarts beside one node that has missed a revocation, and one on an empty disk. */
 class OutdatedMapAgentIT {
@@ -22,9 +23,6 @@ class OutdatedMapAgentIT {
     private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1");
 
     @Test
-    @ExpectedToFail(
-            value = "The agent counts a node without a trusted replica",
-            withExceptions = KnownBugException.class)
     void refusesRevokedUser(@TempDir Path directory) {
         CLUSTER.runLocal("add-backup", "eu");
         CLUSTER.runCommand("cert", "issue", "--role=admin", "--region=eu-1", "--name=alice", "--out=" + directory)
@@ -39,9 +37,14 @@ class OutdatedMapAgentIT {
         Topology topology = ClusterDirectory.open(CLUSTER.getDirectory()).topology();
         Topology.Backup agent = topology.jurisdictions().getFirst().backups().getFirst();
         try (BackupClient client = new BackupClient(topology, agent, CredentialFiles.resolve(directory, "alice"))) {
-            KnownBugException.throwIf(
-                    Polling.waitUntil(Duration.ofSeconds(60), Duration.ofMillis(500), () -> isServed(client)),
-                    "the agent has answered the revoked user");
+            // The agent asks the nodes again for each of these requests.
+            assertThat(Polling.waitUntil(Duration.ofSeconds(60), Duration.ofMillis(500), () -> isServed(client)))
+                    .as("the agent has answered the revoked user")
+                    .isFalse();
+
+            CLUSTER.runLocal("restart", "eu-3");
+            CLUSTER.runCommand("backup", "verify").requireSuccess();
+            assertThatThrownBy(client::fetchReport).hasMessageContaining("revoked");
         }
     }
 

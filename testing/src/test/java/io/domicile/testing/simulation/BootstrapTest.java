@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.BR;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
@@ -14,14 +13,12 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.WitnessedDisk;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -419,7 +416,6 @@ class BootstrapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the nodes' logs name the confirmation", withExceptions = KnownBugException.class)
     void statusNamesAwaitedConfirmation() {
         FaultScript.run(script -> {
             bootstrapTwoLostJurisdictions(script);
@@ -427,7 +423,11 @@ class BootstrapTest {
 
             List<String> problems = script.getHealth().listProblems();
 
-            checkPromise(() -> assertThat(problems).anyMatch(problem -> problem.contains("founding")));
+            assertThat(problems).anyMatch(problem -> problem.contains("waiting_for_founding_confirmation"));
+
+            script.cluster.listNodes(EU).getFirst().confirmsFounding = true;
+            script.runForMillis(10_000);
+            assertThat(script.getHealth().listProblems()).noneMatch(problem -> problem.contains("founding"));
         });
     }
 
