@@ -23,9 +23,10 @@ final class BackupPhases {
     }
 
     /** Returns {@code topology} with or without an agent in each jurisdiction. */
-    static Topology drawBackups(Topology topology, SplittableRandom random) {
+    static Topology drawBackups(Topology topology, Environment environment) {
+        SplittableRandom random = environment.createRandom("backups");
         return topology.jurisdictions().getFirst().feedRetentionSeconds() > 0
-                        && Draws.drawChance(random, BACKUP_PROBABILITY)
+                        && environment.drawFeature(random, BACKUP_PROBABILITY)
                 ? SimulatedBackupAgent.addBackups(topology, Draws.drawElement(random, RETENTIONS_SECONDS))
                 : topology;
     }

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.client.internal.ShardAddress;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
@@ -93,7 +94,25 @@ final class DiskLossInjector {
             return;
         }
         unrecoveredNodes[node.machine.jurisdiction] = node;
-        scheduleRecordCorruption(node, cluster.monitor.customers, durationMillis);
+        if (cluster.environment.combinesFeatures() && random.nextBoolean()) {
+            damageJournalOnRead(node, durationMillis);
+        } else {
+            scheduleRecordCorruption(node, cluster.monitor.customers, durationMillis);
+        }
+    }
+
+    /** The damage shows in the middle of a read of the feed, instead of in a load or in the scrubber. */
+    private void damageJournalOnRead(SimulatedNode node, int durationMillis) {
+        node.getDevice().corrupted = true;
+        List<DamageOnRead> faults =
+                node.getShards().stream().map(shard -> shard.damageOnRead).toList();
+        faults.forEach(fault -> fault.scheduleDamage(SystemKeys::isJournalKey));
+        active.addFault(node.machine.jurisdiction, "journal damage of " + node.getDevice(), durationMillis, () -> {
+            cluster.environment.addCount(
+                    "damaged_journal_reads",
+                    faults.stream().filter(DamageOnRead::hasFailed).count());
+            faults.forEach(fault -> fault.scheduleDamage(_ -> false));
+        });
     }
 
     /** Damages each customer in one random region of the jurisdiction of {@code node}, which then gets no further loss. */

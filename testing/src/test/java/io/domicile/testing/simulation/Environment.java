@@ -20,6 +20,9 @@ final class Environment {
         FRAMES
     }
 
+    /** Each seed from here on draws all features at once, with values and deadlines near their limits. */
+    static final long FIRST_COMBINED_SEED = 1_000_001;
+
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final EventQueue events = new EventQueue();
@@ -38,6 +41,15 @@ final class Environment {
     /** Returns a stream that depends only on the seed and {@code component}. */
     SplittableRandom createRandom(String component) {
         return new SplittableRandom(new SplittableRandom(seed).nextLong() + component.hashCode()).split();
+    }
+
+    boolean combinesFeatures() {
+        return seed >= FIRST_COMBINED_SEED;
+    }
+
+    /** Returns whether this run has a feature that the share {@code probability} of the other than combined seeds has. */
+    boolean drawFeature(SplittableRandom random, double probability) {
+        return Draws.drawChance(random, probability) || combinesFeatures();
     }
 
     void addCount(String counter, long amount) {

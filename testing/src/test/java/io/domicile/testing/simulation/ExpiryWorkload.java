@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationResult;
 import io.domicile.protocol.wire.OperationType;
@@ -29,6 +30,14 @@ final class ExpiryWorkload {
     private static final int WORKER_COUNT = 3;
     private static final int MAX_LIFETIME_MILLIS = 5_000;
     private static final int MAX_THINK_MILLIS = 600;
+    private static final double EXTREME_DEADLINE_PROBABILITY = 0.15;
+    private static final double LARGE_VALUE_PROBABILITY = 0.03;
+
+    /** Above the size from which a read loads a value separately from its key. */
+    private static final int LARGE_VALUE_BYTES = 300 << 10;
+
+    private static final List<Long> EXTREME_TTLS_SECONDS =
+            List.of((long) Integer.MAX_VALUE, Integer.MAX_VALUE + 1L, Limits.MAX_TTL_SECONDS);
 
     private record Session(Customer customer, ByteString key, ByteString value, long deadlineMillis) {}
 
@@ -128,20 +137,38 @@ final class ExpiryWorkload {
 
     private void putSession(Customer customer, ByteString key) {
         List<Long> wallMillis = listWallMillis(getJurisdiction(customer));
+        Operation.Builder put = createOperation(OperationType.OPERATION_TYPE_PUT, key)
+                .setValue(workload.getGenerator(customer).createUniqueValue())
+                .setDeadlineMillis(wallMillis.get(wallMillis.size() / 2) + random.nextInt(MAX_LIFETIME_MILLIS));
+        if (cluster.environment.combinesFeatures()) {
+            drawExtremes(put);
+        }
+        // No run lasts as long as one of the times to live.
         Session session = new Session(
-                customer,
-                key,
-                workload.getGenerator(customer).createUniqueValue(),
-                wallMillis.get(wallMillis.size() / 2) + random.nextInt(MAX_LIFETIME_MILLIS));
+                customer, key, put.getValue(), put.getTtlSeconds() == 0 ? put.getDeadlineMillis() : Long.MAX_VALUE);
         sendOperation(
                 customer,
-                createOperation(OperationType.OPERATION_TYPE_PUT, key)
-                        .setValue(session.value())
-                        .setDeadlineMillis(session.deadlineMillis()),
+                put,
                 response -> scheduleStep(
                         response.hasTransaction() && random.nextBoolean()
                                 ? () -> readSession(session, /* hasExpired= */ false)
                                 : this::createSession));
+    }
+
+    private void drawExtremes(Operation.Builder put) {
+        if (drawChance(random, LARGE_VALUE_PROBABILITY)) {
+            cluster.environment.addCount("large_sessions", 1);
+            put.setValue(put.getValue().concat(ByteString.copyFromUtf8("-".repeat(LARGE_VALUE_BYTES))));
+        }
+        if (drawChance(random, EXTREME_DEADLINE_PROBABILITY)) {
+            cluster.environment.addCount("extreme_deadlines", 1);
+            if (random.nextBoolean()) {
+                put.setDeadlineMillis(drawElement(random, List.of(1L, Limits.MAX_DEADLINE_MILLIS)));
+            } else {
+                put.clearDeadlineMillis()
+                        .setTtlSeconds(drawElement(random, EXTREME_TTLS_SECONDS).intValue());
+            }
+        }
     }
 
     private void readSession(Session session, boolean hasExpired) {

@@ -12,6 +12,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.TransactionResult;
 import java.io.IOException;
@@ -117,9 +118,9 @@ class RestoredKeyTest {
             awaitRestorePoint();
             restoreGuardian(time);
 
-            assertThat(script.await(script.startUnrecordedCall(keyedSteps.getFirst()))
-                            .getFailure()
-                            .getCode())
+            assertThat(script.await(script.startUnrecordedCall(keyedSteps.getFirst())))
+                    .matches(Response::hasFailure)
+                    .extracting(response -> response.getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
             assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUnknown);
             transfers.assertPaid(10);

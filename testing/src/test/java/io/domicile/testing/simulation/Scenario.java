@@ -12,7 +12,6 @@ import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.segment.format.SegmentStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -57,7 +56,9 @@ record Scenario(
             double abortProbability,
             double eraseProbability) {}
 
-    static Scenario drawScenario(RandomGenerator random, int feedRetentionSeconds, SplittableRandom backupRandom) {
+    static Scenario drawScenario(Environment environment, int feedRetentionSeconds) {
+        RandomGenerator random = environment.createRandom("scenario");
+        boolean combinesFeatures = environment.combinesFeatures();
         MembershipPlan membership = MembershipPlan.drawPlan(random);
         ShardSettings shardSettings = new ShardSettings(
                 ShardSettings.DEFAULT.supportMillis(),
@@ -86,10 +87,10 @@ record Scenario(
                 storeSettings.cacheBytes(), Math.clamp(4 * storeSettings.cacheBytes(), 0, 64 << 10));
         int maxTaskNanos = drawLogUniform(random, 200_000, 20_000_000);
         Load load = new Load(
-                random.nextInt(1, 7),
+                random.nextInt(combinesFeatures ? 2 : 1, 7),
                 random.nextInt(2, 9),
                 drawLogUniform(random, 30, 500),
-                drawLogUniform(random, 30, 1_500),
+                drawLogUniform(random, 30, combinesFeatures ? 20_000 : 1_500),
                 drawElement(random, List.of(0.0, 0.02, 0.1, 0.3)),
                 drawElement(random, List.of(0, 1, 2, 2, 3, 4)),
                 drawLogUniform(random, 300, 5_000),
@@ -97,7 +98,7 @@ record Scenario(
                 drawElement(random, List.of(0.0, 0.0, 0.1)));
         return new Scenario(
                 BackupPhases.drawBackups(
-                        FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds), backupRandom),
+                        FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds), environment),
                 shardSettings,
                 storeSettings,
                 new SimulatedDisk.Settings(SimulatedDisk.Settings.DEFAULT.sectorBytes(), 50_000, maxTaskNanos),

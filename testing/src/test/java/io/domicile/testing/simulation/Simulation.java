@@ -82,14 +82,13 @@ final class Simulation {
 
     private void runPhases() {
         SplittableRandom feedRandom = environment.createRandom("feed");
-        int feedRetentionSeconds = Draws.drawChance(feedRandom, FEED_PROBABILITY)
+        int feedRetentionSeconds = environment.drawFeature(feedRandom, FEED_PROBABILITY)
                 ? Draws.drawElement(feedRandom, FEED_RETENTIONS_SECONDS)
                 : 0;
-        Scenario scenario = Scenario.drawScenario(
-                environment.createRandom("scenario"), feedRetentionSeconds, environment.createRandom("backups"));
+        Scenario scenario = Scenario.drawScenario(environment, feedRetentionSeconds);
         environment.trace(TraceLevel.EVENTS, scenario::toString);
         boolean hasTransfers = scenario.load().customerCount() > 1
-                && Draws.drawChance(environment.createRandom("has transfers"), TRANSFER_PROBABILITY);
+                && environment.drawFeature(environment.createRandom("has transfers"), TRANSFER_PROBABILITY);
         List<Customer> customers = Customer.drawCustomers(
                 environment.createRandom("customers"), scenario.load().customerCount(), hasTransfers);
         customers.forEach(customer -> environment.trace(
@@ -99,7 +98,7 @@ final class Simulation {
         Cluster cluster = new Cluster(environment, scenario, new Monitor(environment, customers));
         Workload workload = new Workload(cluster, recorder, customers);
         Optional<TransferWorkload> transfers = hasTransfers ? Optional.of(workload.addTransfers()) : Optional.empty();
-        if (Draws.drawChance(environment.createRandom("has purges"), PURGE_PROBABILITY)) {
+        if (environment.drawFeature(environment.createRandom("has purges"), PURGE_PROBABILITY)) {
             workload.addPurges();
         }
         FaultInjector faults = new FaultInjector(cluster);
@@ -113,13 +112,13 @@ final class Simulation {
         List<Disaster> disasters = Disaster.scheduleDisasters(cluster, customers, faults);
         // The checks of a recovery know neither holds nor deadlines.
         Optional<HoldWorkload> holds =
-                disasters.isEmpty() && Draws.drawChance(environment.createRandom("has holds"), HOLD_PROBABILITY)
+                disasters.isEmpty() && environment.drawFeature(environment.createRandom("has holds"), HOLD_PROBABILITY)
                         ? Optional.of(new HoldWorkload(cluster, recorder))
                         : Optional.empty();
-        Optional<ExpiryWorkload> sessions =
-                disasters.isEmpty() && Draws.drawChance(environment.createRandom("has sessions"), EXPIRY_PROBABILITY)
-                        ? Optional.of(new ExpiryWorkload(cluster, recorder, workload))
-                        : Optional.empty();
+        Optional<ExpiryWorkload> sessions = disasters.isEmpty()
+                        && environment.drawFeature(environment.createRandom("has sessions"), EXPIRY_PROBABILITY)
+                ? Optional.of(new ExpiryWorkload(cluster, recorder, workload))
+                : Optional.empty();
         workload.start();
         holds.ifPresent(HoldWorkload::start);
         sessions.ifPresent(ExpiryWorkload::start);

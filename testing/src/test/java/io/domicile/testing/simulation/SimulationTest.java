@@ -13,11 +13,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEED_COUNT = 300;
+    private static final int COMBINED_SEED_COUNT = 60;
     private static final PrintStream DISCARDED_OUTPUT = new PrintStream(OutputStream.nullOutputStream());
 
     @Test
     void passesFixedSeeds() {
-        List<String> failures = LongStream.rangeClosed(1, SEED_COUNT)
+        assertSeedsPass(1, SEED_COUNT);
+    }
+
+    @Test
+    void passesSeedsWithAllFeatures() {
+        assertSeedsPass(Environment.FIRST_COMBINED_SEED, COMBINED_SEED_COUNT);
+    }
+
+    private static void assertSeedsPass(long firstSeed, int seedCount) {
+        List<String> failures = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
                 .mapToObj(seed -> Simulation.runSeed(seed, TraceLevel.NONE, DISCARDED_OUTPUT))
                 .filter(result -> result.failure() != null)
