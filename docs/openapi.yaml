@@ -420,7 +420,7 @@ paths:
       x-role: operator
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
-        - $ref: "#/components/parameters/ExpectedEpoch"
+        - $ref: "#/components/parameters/OptionalExpectedEpoch"
       responses:
         "202": {$ref: "#/components/responses/Move"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -637,7 +637,7 @@ components:
       name: id
       in: path
       required: true
-      description: At most 128 bytes, starting with the issuing jurisdiction and a colon. A locate and an erasure also take the customer's digest.
+      description: At most 128 bytes, starting with the issuing jurisdiction and a colon. A locate, an erasure, a release and the erasure of a duplicate also take the customer's digest.
       schema: {type: string, examples: ["eu:12345"]}
     RecordKey:
       name: key
@@ -661,6 +661,11 @@ components:
       in: query
       required: true
       description: The epoch of the customer's placement. A customer with another epoch is condition_failed. Without it the answer is 428, unless the request repeats a command that has a result.
+      schema: {type: integer, format: int64, minimum: 1}
+    OptionalExpectedEpoch:
+      name: expected_epoch
+      in: query
+      description: The epoch of the customer's placement. A customer with another epoch is condition_failed.
       schema: {type: integer, format: int64, minimum: 1}
     IdempotencyKey:
       name: Idempotency-Key

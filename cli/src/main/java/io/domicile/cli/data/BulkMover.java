@@ -88,7 +88,7 @@ final class BulkMover {
         if (result.failedCount() > 0) {
             throw new CommandException(
                     "moves_incomplete",
-                    "%d customers have no receipt; repeat the command to resume"
+                    "%d customers have no receipt; resolve the errors above or remove those ids from the list, and repeat the command to resume"
                             .formatted(result.customerCount() - result.movedCount() - result.skippedCount()));
         }
     }

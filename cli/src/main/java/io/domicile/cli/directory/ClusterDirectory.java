@@ -107,7 +107,7 @@ public record ClusterDirectory(Path root, Topology topology) {
         List<Role> candidates = switch (required) {
             case APP -> List.of(Role.APP, Role.ADMIN, Role.READER, Role.FEED, Role.OPERATOR);
             case FEED -> List.of(Role.ADMIN, Role.FEED, Role.OPERATOR, Role.READER);
-            default -> List.of(required, Role.OPERATOR, Role.FEED, Role.READER);
+            default -> List.of(required, Role.OPERATOR, Role.FEED, Role.READER, Role.APP, Role.MONITOR);
         };
         return candidates.stream()
                 .filter(role -> Files.exists(getCredentialFiles(region, role).key()))

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the command line with a copy of the cluster directory that has the credentials of one role. */
 class RolesIT {
@@ -90,6 +92,14 @@ class RolesIT {
 
         copyCredentials("admin");
         runCommand("put " + customerId + " key 1").requireSuccess();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"app", "monitor"})
+    void statusNamesInsufficientRoleOfDirectory(String role) throws IOException {
+        copyCredentials(role);
+
+        assertDenied("status");
     }
 
     @Test
