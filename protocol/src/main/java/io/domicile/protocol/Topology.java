@@ -572,8 +572,12 @@ public record Topology(
     /** Throws an {@link IllegalArgumentException} unless a jurisdiction, a region or a node may have {@code name}. */
     public static void requireValidName(String name) {
         require(
-                NAME.matcher(name).matches(),
+                isValidName(name),
                 "name '" + name + "' must be at most 40 lowercase letters, digits and '-', and start with a letter");
+    }
+
+    public static boolean isValidName(String name) {
+        return NAME.matcher(name).matches();
     }
 
     private static void requireNewName(Set<String> names, String name) {

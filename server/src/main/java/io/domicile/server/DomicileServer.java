@@ -351,15 +351,13 @@ public final class DomicileServer implements AutoCloseable {
                 tls.local(),
                 limits.handshakes(),
                 (shard, connection) -> shard.acceptLocalConnection(connection, limits));
-        TlsContexts borderTls = tls.border();
-        if (borderTls != null) {
-            bindShardPort(
-                    "border_port",
-                    listenAddress.borderPort(),
-                    borderTls,
-                    PortLimits.createForProcess("border_port").handshakes(),
-                    ShardConnections::acceptBorderConnection);
-        }
+        // An only jurisdiction listens too, because its restored configuration can lack one that was added.
+        bindShardPort(
+                "border_port",
+                listenAddress.borderPort(),
+                tls.border(),
+                PortLimits.createForProcess("border_port").handshakes(),
+                ShardConnections::acceptBorderConnection);
         ClientCatalogStore catalogStore = new ClientCatalogStore(client);
         AdminService admin = new AdminService(client, catalogStore, holder, auditLog);
         surveyor.complete(admin.getSurveyor());

@@ -5,6 +5,7 @@ import io.domicile.core.host.Signer;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.server.net.NodeTls;
+import io.domicile.server.net.UnlistedJurisdictions;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.transport.Credentials;
@@ -39,6 +40,7 @@ final class NodeCertificates implements Signer {
     private final NodeConfig config;
     private final Identity identity;
     private final Map<String, Path> caFiles;
+    private final UnlistedJurisdictions unlistedJurisdictions;
     private final NodeTls tls;
     private volatile Snapshot current;
     private List<Optional<ByteString>> lastFileContents;
@@ -49,6 +51,7 @@ final class NodeCertificates implements Signer {
     NodeCertificates(NodeConfig config, Identity identity) throws IOException {
         this.config = config;
         this.identity = identity;
+        unlistedJurisdictions = new UnlistedJurisdictions(identity);
         caFiles = new HashMap<>(config.foreignCaFiles());
         caFiles.put(identity.jurisdiction(), config.caFile());
         lastFileContents = readFileContents();
@@ -147,7 +150,8 @@ final class NodeCertificates implements Signer {
         });
         NodeTls contexts = new NodeTls(
                 TlsContexts.createLocal(credentials),
-                config.foreignCaFiles().isEmpty() ? null : TlsContexts.createBorder(credentials, caFiles));
+                TlsContexts.createBorder(credentials, caFiles, unlistedJurisdictions::recordRefusal),
+                unlistedJurisdictions);
         return new Snapshot(credential, contexts, expiries);
     }
 

@@ -4,6 +4,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.net.NodeTls;
+import io.domicile.server.net.UnlistedJurisdictions;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.TlsContexts;
@@ -120,7 +121,8 @@ public final class TestCluster {
                 getFile(name.substring(0, 2) + "-ca.pem"), getFile(name + ".pem"), getFile(name + ".key"));
         return new NodeTls(
                 TlsContexts.createLocal(credentials),
-                TlsContexts.createBorder(credentials, Map.of("eu", getFile("eu-ca.pem"), "us", getFile("us-ca.pem"))));
+                TlsContexts.createBorder(credentials, Map.of("eu", getFile("eu-ca.pem"), "us", getFile("us-ca.pem"))),
+                new UnlistedJurisdictions(credentials.identity()));
     }
 
     /** Returns the topology in which {@code nodeName} has {@code port} as both its port and its border port. */

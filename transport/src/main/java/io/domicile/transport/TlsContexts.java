@@ -17,7 +17,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,8 @@ public final class TlsContexts {
             SslContext clientContext,
             X509Certificate certificate) {}
 
-    private TlsContexts(Credentials credentials, Map<String, Path> caFiles) {
+    private TlsContexts(
+            Credentials credentials, Map<String, Path> caFiles, @Nullable Consumer<Identity> unknownIdentityListener) {
         identity = credentials.identity();
         Map<String, List<X509Certificate>> authorities = new HashMap<>();
         caFiles.forEach((jurisdiction, file) -> authorities.put(jurisdiction, Credentials.readCertificates(file)));
@@ -43,12 +44,19 @@ public final class TlsContexts {
             if (!KeyFiles.isKeyPair(key, chain.get(0).getPublicKey())) {
                 throw new IOException("the key does not belong to the certificate");
             }
-            SslContext serverContext = buildContext(
-                    authorities, SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+            List<X509Certificate> anchors =
+                    authorities.values().stream().flatMap(List::stream).toList();
+            SslContextBuilder server =
+                    configureProtocol(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+            SslContext serverContext = unknownIdentityListener == null
+                    ? server.trustManager(anchors).build()
+                    : server.trustManager(new BorderTrustManager(authorities, unknownIdentityListener))
+                            .build();
             // The connector checks the node name in the subject instead of a host name.
-            SslContext clientContext = buildContext(
-                    authorities,
-                    SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+            SslContext clientContext = configureProtocol(
+                            SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null))
+                    .trustManager(anchors)
+                    .build();
             material = new Material(authorities, serverContext, clientContext, chain.get(0));
         } catch (IOException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
@@ -60,17 +68,22 @@ public final class TlsContexts {
 
     /** Trusts only the certificate authority of the own jurisdiction. */
     public static TlsContexts createLocal(Credentials credentials) {
-        return new TlsContexts(credentials, Map.of(credentials.identity().jurisdiction(), credentials.caFile()));
+        return new TlsContexts(credentials, Map.of(credentials.identity().jurisdiction(), credentials.caFile()), null);
     }
 
-    /** Trusts only the other jurisdictions' authorities. An entry for the own jurisdiction is ignored. */
+    /** Trusts only the other jurisdictions' authorities, if there are any. An entry for the own jurisdiction is ignored. */
     public static TlsContexts createBorder(Credentials credentials, Map<String, Path> caFilesByJurisdiction) {
+        return createBorder(credentials, caFilesByJurisdiction, peer -> {});
+    }
+
+    /** Also passes the unverified subject of each refused client of any other jurisdiction to {@code unknownIdentityListener}. */
+    public static TlsContexts createBorder(
+            Credentials credentials,
+            Map<String, Path> caFilesByJurisdiction,
+            Consumer<Identity> unknownIdentityListener) {
         Map<String, Path> foreignFiles = new HashMap<>(caFilesByJurisdiction);
         foreignFiles.remove(credentials.identity().jurisdiction());
-        if (foreignFiles.isEmpty()) {
-            throw new IllegalArgumentException("a border needs the certificate authority of another jurisdiction");
-        }
-        return new TlsContexts(credentials, foreignFiles);
+        return new TlsContexts(credentials, foreignFiles, unknownIdentityListener);
     }
 
     /** Uses the certificate and authorities of {@code renewed} for new connections. Open ones are unaffected. */
@@ -145,16 +158,12 @@ public final class TlsContexts {
         return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
     }
 
-    private static SslContext buildContext(Map<String, List<X509Certificate>> authorities, SslContextBuilder builder)
-            throws SSLException {
+    private static SslContextBuilder configureProtocol(SslContextBuilder builder) {
         return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .protocols(SslProtocols.TLS_v1_3)
                 // The store stays in memory. One of the default type would spend 0.1 s on deriving keys from its empty
                 // password.
-                .keyStoreType("JKS")
-                .trustManager(
-                        authorities.values().stream().flatMap(List::stream).toList())
-                .build();
+                .keyStoreType("JKS");
     }
 
     public static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
+import io.domicile.core.recovery.Attestation;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.MoveId;
@@ -22,9 +23,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The erasures, moves and revocations that receipts and audit logs show. */
@@ -49,6 +53,10 @@ final class RecoveryEvidence {
     private final Map<String, MoveId> acceptedMovesByOrderId = new HashMap<>();
     private final Map<String, String> destinationsByOrderId = new HashMap<>();
     private final Set<String> abortOrderIds = new HashSet<>();
+    private final Set<String> receiptJurisdictions = new HashSet<>();
+    private final Map<String, NodeChange> nodeChangesByOrderId = new HashMap<>();
+
+    private record NodeChange(String action, String target, boolean isLocal) {}
 
     RecoveryEvidence(Console console, Topology topology, String jurisdiction) {
         this.console = console;
@@ -68,6 +76,9 @@ final class RecoveryEvidence {
             }
             MoveId moveId = MoveId.parse(receipt.moveId());
             String destination = receipt.destinationJurisdiction();
+            Stream.of(receipt.sourceJurisdiction(), destination)
+                    .filter(Objects::nonNull)
+                    .forEach(receiptJurisdictions::add);
             if (destination == null) {
                 (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
                         .add(moveId.digest());
@@ -159,6 +170,41 @@ final class RecoveryEvidence {
                 .revokedUsers();
     }
 
+    /** Refuses a recovery with the maps of {@code newest} if the files show a holder of customers that those lack. */
+    void requireListedMembers(Topology newest, Attestation attestation) {
+        attestation.requireAbsent(
+                "jurisdiction",
+                receiptJurisdictions.stream()
+                        .filter(name -> newest.findJurisdiction(name).isEmpty())
+                        .toList());
+        Set<String> replacedRegions = listAcceptedTargets("replace_region", _ -> true);
+        // A region that has replaced another one has the name of its jurisdiction as a prefix.
+        attestation.requireAbsent(
+                "the jurisdiction of region",
+                destinationsByOrderId.entrySet().stream()
+                        .filter(order -> acceptedMovesByOrderId.containsKey(order.getKey()))
+                        .map(Map.Entry::getValue)
+                        .filter(region -> !region.isEmpty()
+                                && newest.findRegion(region).isEmpty()
+                                && !replacedRegions.contains(region))
+                        .filter(region ->
+                                newest.jurisdictions().stream().noneMatch(map -> region.startsWith(map.name() + "-")))
+                        .toList());
+        Set<String> backupNames = listAcceptedTargets("add_backup", NodeChange::isLocal);
+        backupNames.removeAll(listAcceptedTargets("remove_backup", NodeChange::isLocal));
+        newest.jurisdictions().forEach(map -> map.backups().forEach(backup -> backupNames.remove(backup.name())));
+        attestation.requireAbsent("backup agent", backupNames);
+    }
+
+    private Set<String> listAcceptedTargets(String action, Predicate<NodeChange> filter) {
+        return nodeChangesByOrderId.entrySet().stream()
+                .filter(order -> outcomes.getOrDefault(order.getKey(), "").equals("accepted"))
+                .map(Map.Entry::getValue)
+                .filter(change -> change.action().equals(action) && filter.test(change))
+                .map(NodeChange::target)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
     private Set<Digest> selectOrders(Set<String> expectedOutcomes, boolean isForeign) {
         Set<Digest> digests = new TreeSet<>();
         orderedDigests.forEach((id, digest) -> {
@@ -202,6 +248,13 @@ final class RecoveryEvidence {
                 acceptedMovesByOrderId.put(
                         id, MoveId.parse(entry.path("move_id").asText()));
             }
+        } else if (entry.at("/order/target").isTextual()) {
+            nodeChangesByOrderId.put(
+                    id,
+                    new NodeChange(
+                            entry.at("/order/action").asText(),
+                            entry.at("/order/target").asText(),
+                            isLocalNode(entry.path("node").asText())));
         } else if (entry.at("/order/action").asText().equals("move")) {
             destinationsByOrderId.put(id, entry.at("/order/destination").asText());
         } else if (entry.at("/order/action").asText().equals("abort")) {

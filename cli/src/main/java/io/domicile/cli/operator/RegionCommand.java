@@ -93,6 +93,19 @@ public final class RegionCommand {
                                     + " reappear. The audit log records it.")
                     boolean acceptsLostErasures,
             @Option(
+                            names = "--accept-lost-moves",
+                            description = "Proceed without --receipts and --audit-logs although customers can be served"
+                                    + " in a jurisdiction that they had left. The audit log records it.")
+                    boolean acceptsLostMoves,
+            @Option(
+                            names = "--attest-absent",
+                            paramLabel = "NAME",
+                            description =
+                                    "Attest that a backup agent, region or jurisdiction that the maps lack does not"
+                                            + " exist, or that its disks are destroyed. The audit log records it. Repeatable.")
+                    @Nullable
+                    List<String> absentNames,
+            @Option(
                             names = "--highest-recovery",
                             paramLabel = "N",
                             description = "Attest that no earlier recovery of any jurisdiction had a number above N."
@@ -115,7 +128,9 @@ public final class RegionCommand {
             Attestation attestation = new Attestation(
                     highestRecovery == null ? OptionalInt.empty() : OptionalInt.of(highestRecovery),
                     receipts != null || auditLogs != null,
-                    acceptsLostErasures);
+                    acceptsLostErasures,
+                    acceptsLostMoves,
+                    requireNonNullElse(absentNames, List.of()));
             RegionRecovery.Result result = recovery.recoverRegions(acceptsDataLoss, evidence, attestation);
             RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
                     ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence))

@@ -200,6 +200,7 @@ final class RegionRecovery {
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
+        evidence.requireListedMembers(router.getTopology(), attestation);
         Set<Digest> erased = evidence.listErased();
         Set<Digest> erasedAbroad = evidence.listErasedAbroad();
         int erasureCount = erased.size() + erasedAbroad.size();

@@ -1,8 +1,10 @@
 package io.domicile.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.cli.console.Console;
+import io.domicile.core.recovery.Attestation;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
@@ -10,12 +12,18 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryEvidenceTest {
+    private static final Topology TOPOLOGY =
+            new Topology("test", 1, 1, List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3)), List.of());
+
     @Test
     void keepsTheRevocationsOfARegionThatIsNewerThanTheMap(@TempDir Path directory) throws IOException {
         Path auditLog = Files.write(
@@ -70,12 +78,27 @@ class RecoveryEvidenceTest {
         assertThat(evidence.listErasureIds(evidence.listErased())).containsExactlyInAnyOrder(original, afterRecovery);
     }
 
+    @ParameterizedTest
+    @CsvSource({"add_backup,target,vault", "move,destination,uk-1"})
+    void refusesAuditedHolderThatMapsLack(String action, String field, String name, @TempDir Path directory)
+            throws IOException {
+        RecoveryEvidence evidence = createEvidence();
+        evidence.readAuditLogs(Files.writeString(
+                directory.resolve("audit.jsonl"),
+                """
+                {"format_version": 1, "id": "1", "node": "eu-1-0", "order": {"action": "%s", "%s": "%s"}}
+                {"format_version": 1, "id": "1", "outcome": "accepted", "move_id": "%s-1"}
+                """.formatted(action, field, name, "a".repeat(32))
+                        + formatAcceptedOrder("move", "b".repeat(32) + "-1", "us-4")));
+
+        assertThatThrownBy(() -> evidence.requireListedMembers(TOPOLOGY, Attestation.NONE))
+                .hasMessageContaining("--attest-absent " + name);
+        evidence.requireListedMembers(
+                TOPOLOGY, new Attestation(OptionalInt.empty(), true, false, false, List.of(name)));
+    }
+
     private static RecoveryEvidence createEvidence() {
-        return new RecoveryEvidence(
-                new Console(InputStream.nullInputStream(), System.out, System.err),
-                new Topology(
-                        "test", 1, 1, List.of(createJurisdiction("eu", 0), createJurisdiction("us", 3)), List.of()),
-                "eu");
+        return new RecoveryEvidence(new Console(InputStream.nullInputStream(), System.out, System.err), TOPOLOGY, "eu");
     }
 
     private static String formatAcceptedOrder(String action, String moveId, String destination) {

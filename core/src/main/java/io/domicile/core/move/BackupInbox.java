@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
 /**
@@ -28,6 +30,8 @@ public final class BackupInbox {
     private static final int MAX_REQUESTS_PER_POLL = 32;
 
     private static final int MAX_QUEUED_REQUESTS = 20_000;
+
+    private static final int MAX_UNLISTED_NAMES = 16;
 
     private static final class Agent {
         /** The values are the sequence numbers of the decisions. */
@@ -43,6 +47,7 @@ public final class BackupInbox {
     private final Customers customers;
     private final BiConsumer<Long, BackupStatement> statementReceiver;
     private final Map<Long, Agent> agentsByDiskId = new HashMap<>();
+    private final Set<String> unlistedNames = new TreeSet<>();
 
     /** {@code statementReceiver} also gets the id of the agent's disk. */
     BackupInbox(
@@ -81,6 +86,9 @@ public final class BackupInbox {
         Agent agent = backup != null && backup.parseDiskId() == diskId
                 ? agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent())
                 : agentsByDiskId.get(diskId);
+        if (backup == null && unlistedNames.size() < MAX_UNLISTED_NAMES) {
+            unlistedNames.add(exchange.getDisk().getName());
+        }
         if (agent == null) {
             return answer.build();
         }
@@ -103,6 +111,13 @@ public final class BackupInbox {
             }
         }
         return answer.setHasMore(!agent.requests.isEmpty()).build();
+    }
+
+    /** Lists the agents that have polled this process, and that its map lacks. */
+    public List<String> listUnlistedNames() {
+        unlistedNames.removeIf(
+                name -> localShard.getJurisdiction().findBackup(name).isPresent());
+        return List.copyOf(unlistedNames);
     }
 
     public List<BackupReport> listReports() {

@@ -18,6 +18,7 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -36,6 +37,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,8 +69,8 @@ public final class RecoveryCoordinator {
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
 
-    /** Those of them that have reported a serving group since the last survey. */
-    private final Set<String> servingJurisdictions = new TreeSet<>();
+    /** By partition index, those of them that have reported since the last survey that the partition serves. */
+    private final Map<Integer, Set<String>> servingJurisdictions = new TreeMap<>();
 
     /** The erasures of the order that started the current incarnation, or null if this process has not received it. */
     private @Nullable NavigableMap<Digest, KnownErasure> erasures;
@@ -193,25 +195,34 @@ public final class RecoveryCoordinator {
         } else if (message.hasOwnershipClaim() || message.hasIdReservation()) {
             reconciliations.values().forEach(each -> each.receiveClaimOrReservation(jurisdiction, message));
         } else if (message.getIncarnationNotice().getRequestsReply()) {
-            border.sendReply(message, BorderMessage.newBuilder().setIncarnationNotice(describeMap(jurisdiction)));
+            border.sendReply(
+                    message,
+                    BorderMessage.newBuilder()
+                            .setIncarnationNotice(describeMap(jurisdiction, Border.getDigest(message))));
         } else {
             surveyedJurisdictions.put(jurisdiction, message.getIncarnationNotice());
-            if (message.getIncarnationNotice().getServing()) {
-                servingJurisdictions.add(jurisdiction);
+            if (provesServingPartition(message.getIncarnationNotice())) {
+                servingJurisdictions
+                        .computeIfAbsent(
+                                localShard.getTopology().getPartition(Border.getDigest(message)), _ -> new TreeSet<>())
+                        .add(jurisdiction);
             }
         }
     }
 
-    private IncarnationNotice describeMap(String jurisdiction) {
+    private static boolean provesServingPartition(IncarnationNotice notice) {
+        return notice.getServing() && notice.getFeatures().getSupported().getLevel() >= FeatureSet.RELEASE_0_5_LEVEL;
+    }
+
+    private IncarnationNotice describeMap(String jurisdiction, Digest digest) {
+        Partition partition = partitions.find(digest);
         Topology.Jurisdiction map =
                 localShard.getTopology().findJurisdiction(jurisdiction).orElseThrow();
         return IncarnationNotice.newBuilder()
-                // The catalog serves without waiting for the other jurisdictions.
-                .setServing(partitions.getAll().stream()
-                        .filter(partition ->
-                                partition.getIndex() != localShard.getTopology().getCatalogPartition())
-                        .flatMap(partition -> partition.getGroups().stream())
-                        .anyMatch(RaftGroup::isServing))
+                .setServing(partition != null && partition.getGroups().stream().allMatch(RaftGroup::isServing))
+                .addAllBackupNames(map.listActiveBackups().stream()
+                        .map(Topology.Backup::name)
+                        .toList())
                 .setMapVersion(map.version())
                 .setFeatures(localShard.encodeFeatures())
                 .setHighestNodeId(map.regions().stream()
@@ -230,6 +241,15 @@ public final class RecoveryCoordinator {
                         notice.getMapVersion() > localShard.getJurisdiction().version())
                 .map(IncarnationNotice::getHighestNodeId)
                 .filter(nodeId -> localShard.getTopology().findNode(nodeId).isEmpty())
+                .toList();
+    }
+
+    private List<String> listUnlistedBackupNames() {
+        Topology.Jurisdiction map = localShard.getJurisdiction();
+        return surveyedJurisdictions.values().stream()
+                .filter(notice -> notice.getMapVersion() > map.version())
+                .flatMap(notice -> notice.getBackupNamesList().stream())
+                .filter(name -> map.findBackup(name).isEmpty())
                 .toList();
     }
 
@@ -288,7 +308,13 @@ public final class RecoveryCoordinator {
                 .setStarted(erasures != null)
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())
-                .addAllServingJurisdictions(servingJurisdictions)
+                .putAllServingJurisdictions(servingJurisdictions.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey,
+                                entry -> RecoveryStatus.JurisdictionNames.newBuilder()
+                                        .addAllNames(entry.getValue())
+                                        .build())))
+                .addAllUnlistedBackupNames(listUnlistedBackupNames())
                 .addAllSurveyedFeatures(surveyedJurisdictions.values().stream()
                         .map(IncarnationNotice::getFeatures)
                         .toList())
@@ -321,13 +347,22 @@ public final class RecoveryCoordinator {
 
     private void surveyJurisdictions() {
         servingJurisdictions.clear();
-        Digest digest = localShard.getTopology().getFirstDigest(localShard.getShardIndex());
+        Topology topology = localShard.getTopology();
+        // A shard without a replica must learn the highest incarnation too.
+        Set<Integer> partitionIndexes = new TreeSet<>(Set.of(localShard.getShardIndex()));
+        partitions.getAll().stream()
+                .map(Partition::getIndex)
+                .filter(index -> index != topology.getCatalogPartition())
+                .forEach(partitionIndexes::add);
         for (String jurisdiction : border.listForeignJurisdictions()) {
-            border.sendToReplicas(
-                    jurisdiction,
-                    digest,
-                    BorderMessage.newBuilder()
-                            .setIncarnationNotice(IncarnationNotice.newBuilder().setRequestsReply(true)));
+            for (int index : partitionIndexes) {
+                border.sendToReplicas(
+                        jurisdiction,
+                        topology.getFirstDigest(index),
+                        BorderMessage.newBuilder()
+                                .setIncarnationNotice(
+                                        IncarnationNotice.newBuilder().setRequestsReply(true)));
+            }
         }
     }
 

@@ -33,12 +33,21 @@ public record Order(
         @Nullable Recovery recovery) {
 
     /** The recovery number of a forced rebuild, and what the operator has attested for it. */
-    public record Recovery(int number, @Nullable Integer highestRecovery, boolean acceptsLostErasures) {
+    public record Recovery(
+            int number,
+            @Nullable Integer highestRecovery,
+            boolean acceptsLostErasures,
+            boolean acceptsLostMoves,
+            List<String> absentNames) {
+        private static final int MAX_ABSENT_NAMES = 100;
+
         Recovery(ForcedRebuild order) {
             this(
                     order.getIncarnation(),
                     order.hasHighestRecovery() ? order.getHighestRecovery() : null,
-                    order.getAcceptsLostErasures());
+                    order.getAcceptsLostErasures(),
+                    order.getAcceptsLostMoves(),
+                    order.getAbsentNamesList().stream().limit(MAX_ABSENT_NAMES).toList());
         }
     }
 

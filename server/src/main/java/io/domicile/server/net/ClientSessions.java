@@ -49,6 +49,7 @@ final class ClientSessions {
     private final RequestAuditor auditor;
     private final NodeMetrics metrics;
     private final int shardIndex;
+    private final UnlistedJurisdictions unlistedJurisdictions;
     private final LatencyRecorder readLatency;
     private final LatencyRecorder writeLatency;
     private final List<ClientSession> sessions = new ArrayList<>();
@@ -73,6 +74,7 @@ final class ClientSessions {
         this.shardIndex = context.shardIndex();
         this.loop = context.loop();
         this.leases = context.leases();
+        this.unlistedJurisdictions = context.tls().unlistedJurisdictions();
         this.shard = shard;
         batch = new RequestBatch(shard);
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
@@ -253,6 +255,7 @@ final class ClientSessions {
 
             @Override
             public void addHostState(ShardStatus.Builder status) {
+                status.getRecoveryBuilder().addAllUnlistedJurisdictions(unlistedJurisdictions.listNames());
                 metrics.addCosts(shardIndex, status)
                         .addAllReadLatencyCounts(readLatency.listCounts())
                         .addAllWriteLatencyCounts(writeLatency.listCounts())

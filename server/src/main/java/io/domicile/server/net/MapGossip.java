@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,7 +132,7 @@ public final class MapGossip {
             }
             CompletableFuture<Void> firstAnswer = new CompletableFuture<>();
             firstAnswers.add(firstAnswer);
-            Connector connector = new Connector(Objects.requireNonNull(tls.border()), secretVerifier.getFingerprint());
+            Connector connector = new Connector(tls.border(), secretVerifier.getFingerprint());
             for (Topology.Region region : map.regions()) {
                 selectSources(region)
                         .forEach(node -> connector
@@ -192,7 +191,7 @@ public final class MapGossip {
                 .jurisdiction()
                 .name()
                 .equals(tls.local().getIdentity().jurisdiction());
-        TlsContexts contexts = isForeign ? Objects.requireNonNull(tls.border()) : tls.local();
+        TlsContexts contexts = isForeign ? tls.border() : tls.local();
         return new Connector(contexts, secretVerifier.getFingerprint())
                 .exchangeMaps(loop, topology, node)
                 .whenComplete((reply, error) -> {

@@ -10,34 +10,29 @@ import io.domicile.server.limits.PortLimits;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
-import io.domicile.transport.TlsContexts;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** All connections of one shard. Only the shard's event loop calls it. */
 public final class ShardConnections implements Network {
     private final ShardInput shard;
     private final ClientSessions clients;
     private final PeerLinks peers;
-    private final @Nullable BorderLinks border;
+    private final BorderLinks border;
 
     /** Creates the connections of a shard, which dial the addresses in {@code topology}. */
     public ShardConnections(
             LinkContext context, Topology topology, RequestAuditor auditor, NodeMetrics metrics, ShardInput shard) {
-        TlsContexts borderTls = context.tls().border();
         this.shard = shard;
         this.clients = new ClientSessions(context, shard, auditor, metrics);
         this.peers = new PeerLinks(context, topology);
-        this.border = borderTls == null ? null : new BorderLinks(context, topology, borderTls);
+        this.border = new BorderLinks(context, topology, context.tls().border());
     }
 
     /** Dials the nodes of {@code topology} from now on, and closes the links to removed ones. */
     public void updateTopology(Topology topology) {
         peers.updateTopology(topology);
-        if (border != null) {
-            border.updateTopology(topology);
-        }
+        border.updateTopology(topology);
     }
 
     @Override
@@ -47,12 +42,12 @@ public final class ShardConnections implements Network {
 
     @Override
     public void sendBorderFrame(int nodeId, BorderLane lane, ByteString frame) {
-        getBorder().sendBorderFrame(nodeId, lane, Slice.copyOf(frame));
+        border.sendBorderFrame(nodeId, lane, Slice.copyOf(frame));
     }
 
     @Override
     public long getPendingMillis() {
-        return Math.max(peers.getPendingMillis(), border == null ? 0 : border.getPendingMillis());
+        return Math.max(peers.getPendingMillis(), border.getPendingMillis());
     }
 
     @Override
@@ -62,7 +57,7 @@ public final class ShardConnections implements Network {
 
     @Override
     public long getBacklogMillis(int nodeId) {
-        return Math.max(peers.getBacklogMillis(nodeId), border == null ? 0 : border.getBacklogMillis(nodeId));
+        return Math.max(peers.getBacklogMillis(nodeId), border.getBacklogMillis(nodeId));
     }
 
     /** Accepts a connection to the port of the own jurisdiction. */
@@ -74,7 +69,7 @@ public final class ShardConnections implements Network {
 
     /** Accepts a connection to the border port. */
     public ConnectionListener acceptBorderConnection(Connection connection) {
-        return getBorder().acceptBorder(connection, shard);
+        return border.acceptBorder(connection, shard);
     }
 
     public void closeClientConnections() {
@@ -95,27 +90,21 @@ public final class ShardConnections implements Network {
     public void flush() {
         peers.flush();
         clients.flush();
-        if (border != null) {
-            border.flush();
-        }
+        border.flush();
     }
 
     /** Drives timeouts, acknowledgements and redialling. Called every 10 ms. */
     public void tick(int utilizationPercent) {
         peers.tick();
         clients.tick(utilizationPercent);
-        if (border != null) {
-            border.tick();
-        }
+        border.tick();
     }
 
     public Map<String, Long> getCounters() {
         Map<String, Long> counters = new HashMap<>();
         clients.addCounters(counters);
         peers.addCounters(counters);
-        if (border != null) {
-            border.addCounters(counters);
-        }
+        border.addCounters(counters);
         return counters;
     }
 
@@ -124,13 +113,6 @@ public final class ShardConnections implements Network {
         return Map.of(
                 "client", clients.countConnections(),
                 "peer", peers.countConnections(),
-                "border", border == null ? 0 : border.countConnections());
-    }
-
-    private BorderLinks getBorder() {
-        if (border == null) {
-            throw new IllegalStateException("a cluster with one jurisdiction has no border links");
-        }
-        return border;
+                "border", border.countConnections());
     }
 }

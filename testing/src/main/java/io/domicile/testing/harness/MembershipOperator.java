@@ -192,7 +192,8 @@ final class MembershipOperator {
                 survivor.region(),
                 "--accept-data-loss",
                 "--highest-recovery=0",
-                "--accept-lost-erasures");
+                "--accept-lost-erasures",
+                "--accept-lost-moves");
         log.printEvent(survivor.jurisdiction() + ": recovered to incarnation " + result.required("incarnation"));
         if (result.required("incarnation").asInt() == 0
                 || LOSS_FIELDS.stream()

@@ -2,19 +2,20 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalOptions;
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery without the cluster directory, from copies that predate {@code backup add}. */
 class ForgottenAgentIT {
@@ -25,9 +26,6 @@ class ForgottenAgentIT {
     private static final Marker VALUE = new Marker(1, Marker.Field.VALUE);
 
     @Test
-    @ExpectedToFail(
-            value = "The recovered map lacks the agent, although the other jurisdiction knows it",
-            withExceptions = KnownBugException.class)
     void moveIsDoneOnlyAfterAgentHasErased(@TempDir Path directory) throws IOException {
         RecoverySteps steps = new RecoverySteps(CLUSTER, directory);
         steps.openAccount("eu:ada");
@@ -39,19 +37,29 @@ class ForgottenAgentIT {
         CLUSTER.runLocal("restart", AGENT_NAME);
         steps.createRestorePoint();
         assertThat(hasAgentValue()).isTrue();
+        // Only the map that us has stored shows the agent.
+        CLUSTER.runLocal("kill", AGENT_NAME);
         steps.installCopies("eu");
 
-        CommandResult recovery = RecoverySteps.repeatWhileUnavailable(
-                () -> runWithEndpoints("region recover eu-1 --accept-data-loss --output=json"));
+        assertThat(recoverWithEndpoints().stderr()).contains("nothing was changed", "--attest-absent " + AGENT_NAME);
 
-        if (recovery.exitCode() != 0) {
-            assertThat(recovery.stderr()).contains(AGENT_NAME);
-            return;
-        }
-        RecoverySteps.listRetireCommands(ClusterExtension.MAPPER.readTree(recovery.stdout()))
+        CLUSTER.runLocal("kill", "eu-1");
+        Files.copy(
+                CLUSTER.getDirectory().resolve("backups").resolve(AGENT_NAME).resolve(ClusterDirectory.TOPOLOGY_FILE),
+                Path.of(CLUSTER.getNodeField("eu-1", "directory"), ClusterDirectory.TOPOLOGY_FILE),
+                StandardCopyOption.REPLACE_EXISTING);
+        CLUSTER.runLocal("restart", "eu-1");
+        CLUSTER.runLocal("restart", AGENT_NAME);
+        RecoverySteps.listRetireCommands(ClusterExtension.MAPPER.readTree(
+                        recoverWithEndpoints().requireSuccess().stdout()))
                 .forEach(command -> runWithEndpoints(command).requireSuccess());
-        Curl.Response move = steps.createCurl("eu").moveCustomer("eu:ada", "us-1");
-        KnownBugException.throwIf(hasAgentValue(), "the agent has the value after " + move.body());
+        steps.createCurl("eu").moveCustomer("eu:ada", "us-1");
+        assertThat(hasAgentValue()).as("the agent has the value after the move").isFalse();
+    }
+
+    private static CommandResult recoverWithEndpoints() {
+        return RecoverySteps.repeatWhileUnavailable(
+                () -> runWithEndpoints("region recover eu-1 --accept-data-loss --output=json"));
     }
 
     private static boolean hasAgentValue() throws IOException {

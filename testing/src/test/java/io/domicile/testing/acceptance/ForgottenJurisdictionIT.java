@@ -1,10 +1,8 @@
 package io.domicile.testing.acceptance;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.cli.directory.ClusterDirectory;
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only founding jurisdiction and the cluster directory return to copies that predate {@code jurisdiction add}. */
 class ForgottenJurisdictionIT {
@@ -24,9 +20,6 @@ class ForgottenJurisdictionIT {
     private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1");
 
     @Test
-    @ExpectedToFail(
-            value = "No restored file lists the added jurisdiction, and the recovery asks for no attestation of it",
-            withExceptions = KnownBugException.class)
     void customerHasOneHome(@TempDir Path directory) throws IOException {
         RecoverySteps steps = new RecoverySteps(CLUSTER, directory);
         steps.openAccount("eu:ada");
@@ -52,14 +45,15 @@ class ForgottenJurisdictionIT {
             writeFiles(newConfigs);
         }
 
-        if (recovery.stdout().isEmpty()) {
-            assertThat(recovery.stderr()).contains("nothing was changed", "jurisdiction");
-            return;
-        }
+        assertThat(recovery.stderr()).contains("nothing was changed", "jurisdiction uk");
+
+        CLUSTER.runLocal("kill", "eu");
+        CLUSTER.runLocal("restart", "eu");
+        steps.recoverEurope("--accept-lost-erasures");
         assertThat(steps.findBalance("uk", "eu:ada")).isPresent();
-        Optional<Long> balance = steps.findBalance("eu", "eu:ada");
-        checkPromise(() ->
-                assertThat(balance).as("the balance that eu serves beside uk").isEmpty());
+        assertThat(steps.findBalance("eu", "eu:ada"))
+                .as("the balance that eu serves beside uk")
+                .isEmpty();
     }
 
     private static Map<Path, byte[]> readConfigFiles() throws IOException {

@@ -124,7 +124,13 @@ class RestoredDeploymentIT {
 
     private static JsonNode recoverWithAttestation(String region, String erasureOption) throws IOException {
         return CLUSTER.runForJson(
-                "region", "recover", region, "--accept-data-loss", "--highest-recovery=3", erasureOption);
+                "region",
+                "recover",
+                region,
+                "--accept-data-loss",
+                "--highest-recovery=3",
+                "--accept-lost-moves",
+                erasureOption);
     }
 
     private static Path getDataDirectory(String region) {

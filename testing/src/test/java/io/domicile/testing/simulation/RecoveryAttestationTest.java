@@ -48,7 +48,7 @@ class RecoveryAttestationTest {
 
             for (int jurisdiction : List.of(EU, US, BR)) {
                 assertThat(requireRefusal(script, jurisdiction)).contains(NUMBER_OPTION, WAIVER_OPTION);
-                startRecovery(script, jurisdiction, new Attestation(OptionalInt.of(0), false, true));
+                startRecovery(script, jurisdiction, new Attestation(OptionalInt.of(0), false, true, true, List.of()));
             }
             script.recoverJurisdiction(EU, endLoss);
 
@@ -85,7 +85,12 @@ class RecoveryAttestationTest {
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
             script.cluster.listNodes(EU).forEach(node -> operator.sendOrder(node, ForcedRebuild.getDefaultInstance()));
             script.runForMillis(1_000);
-            assertThat(operator.listReports().getFirst().status().getRecovery().getServingJurisdictionsList())
+            assertThat(operator.listReports()
+                            .getFirst()
+                            .status()
+                            .getRecovery()
+                            .getServingJurisdictionsOrThrow(0)
+                            .getNamesList())
                     .containsExactly("br", "us");
 
             restoreBackups(script, List.of(backups.get(US), backups.get(BR)));

@@ -1,10 +1,10 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.BR;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.recovery.Attestation;
@@ -15,21 +15,16 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two jurisdictions are restored together. A recovery serves no customer who has gone, unless its operator accepts that. */
 class UnprovenRecoveryTest {
     @Test
-    @ExpectedToFail(
-            value = "The waiver of erasures also passes for lost moves",
-            withExceptions = KnownBugException.class)
     void servesNoDepartedCustomerWithWaiverOfErasures() {
         FaultScript.run(script -> {
             List<SimulatedDisk.Snapshot> sourceSnapshots = RegionRecoveryTest.takeSnapshots(script, EU);
@@ -40,18 +35,15 @@ class UnprovenRecoveryTest {
                     RegionRecoveryTest.restoreSnapshots(script, US, destinationSnapshots, true));
             script.runForMillis(5_000);
 
-            if (tryRecover(script, new Attestation(OptionalInt.of(0), false, true), "move", lossEnds)) {
+            if (tryRecover(script, new Attestation(OptionalInt.of(0), false, true), "--accept-lost-moves", lossEnds)) {
                 Response read = script.call(EU, script.createGet("key"));
-                checkPromise(() -> assertThat(read).as("a read in the source").matches(Response::hasFailure));
+                assertThat(read).as("a read in the source").matches(Response::hasFailure);
             }
         });
     }
 
     /** Each region has two nodes, and only the second one returns to an earlier state of its disk. */
     @Test
-    @ExpectedToFail(
-            value = "One serving partition counts as proof that a whole jurisdiction is intact",
-            withExceptions = KnownBugException.class)
     void servesNoErasedCustomerWithoutAttestation() {
         Topology topology = ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT);
         FaultScript.runWithOnlyNeighbors(topology, 2, ShardSettings.DEFAULT, script -> {
@@ -89,9 +81,31 @@ class UnprovenRecoveryTest {
                         .map(customer -> script.await(script.startUnrecordedCall(
                                 TransferScript.createRead(customer).build())))
                         .toList();
-                checkPromise(() ->
-                        assertThat(reads).as("reads of the erased customers").allMatch(Response::hasFailure));
+                assertThat(reads).as("reads of the erased customers").allMatch(Response::hasFailure);
             }
+        });
+    }
+
+    /** The second nodes of all jurisdictions are restored, so their disks can predate a recovery. */
+    @Test
+    void needsHighestRecoveryIfNoJurisdictionServesAllPartitions() {
+        Topology topology = ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT);
+        FaultScript.runWithOnlyNeighbors(topology, 2, ShardSettings.DEFAULT, script -> {
+            List<SimulatedNode> nodes = script.cluster.nodes.stream()
+                    .filter(node -> node.machine.name.endsWith("-1"))
+                    .toList();
+            nodes.forEach(node -> {
+                node.holdDown(true);
+                node.markUntrusted();
+            });
+            Stream.of(EU, US, BR).forEach(script.cluster.monitor::acceptDataLoss);
+            nodes.forEach(SimulatedNode::release);
+            script.runForMillis(5_000);
+
+            assertThatThrownBy(() -> RecoveryAttestationTest.startRecovery(
+                            script, EU, new Attestation(OptionalInt.empty(), true, false)))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("--highest-recovery");
         });
     }
 
