@@ -1,6 +1,7 @@
 package io.domicile.cli.operator;
 
 import io.domicile.client.ShardReport;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.QuarantinedCustomer;
@@ -8,6 +9,8 @@ import io.domicile.protocol.wire.ShardStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The quarantined customers of one jurisdiction, as {@code region recover} reports them.
@@ -46,6 +49,20 @@ record QuarantineSummary(
                 Quarantine.listNames(customers, QuarantineReason.QUARANTINE_REASON_LOST),
                 Quarantine.listNames(customers, QuarantineReason.QUARANTINE_REASON_UNDONE_MOVE),
                 Quarantine.listNames(customers, QuarantineReason.QUARANTINE_REASON_GAP));
+    }
+
+    /** Names those of {@code purges} whose customer is quarantined as {@code unproven_copy}. */
+    List<String> describeUndonePurges(List<MoveId> purges) {
+        Set<String> digests = quarantinedCustomers.stream()
+                .filter(entry ->
+                        entry.reasons().contains(Quarantine.getName(QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY)))
+                .map(Entry::digest)
+                .collect(Collectors.toSet());
+        return purges.stream()
+                .filter(purge -> digests.contains(purge.digest().toString()))
+                .map(purge -> "warning: the restored records can have values that purge " + purge
+                        + " had erased; restore the customer without them, and purge it again")
+                .toList();
     }
 
     List<String> formatLines() {

@@ -10,6 +10,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.HoldState;
 import io.domicile.server.pki.ReceiptJson;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,13 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The erasures, moves and revocations that receipts and audit logs show. */
+/** The erasures, moves, purges, legal holds and revocations that receipts and audit logs show. */
 final class RecoveryEvidence {
     private static final ObjectMapper MAPPER = Json.createMapper();
 
@@ -53,6 +56,9 @@ final class RecoveryEvidence {
     private final Map<String, MoveId> acceptedMovesByOrderId = new HashMap<>();
     private final Map<String, String> destinationsByOrderId = new HashMap<>();
     private final Set<String> abortOrderIds = new HashSet<>();
+    private final Set<String> purgeOrderIds = new HashSet<>();
+    private final Set<MoveId> purgeReceiptIds = new HashSet<>();
+    private final AuditedHolds holds = new AuditedHolds();
     private final Set<String> receiptJurisdictions = new HashSet<>();
     private final Map<String, NodeChange> nodeChangesByOrderId = new HashMap<>();
 
@@ -83,7 +89,9 @@ final class RecoveryEvidence {
                 (receipt.sourceJurisdiction().equals(jurisdiction) ? receiptDigests : foreignReceiptDigests)
                         .add(moveId.digest());
                 firstErasureAttempts.merge(moveId.digest(), moveId.attempt(), Math::min);
-            } else if (!receipt.describesPurge()) {
+            } else if (receipt.describesPurge()) {
+                purgeReceiptIds.add(moveId);
+            } else {
                 (destination.equals(jurisdiction) ? newestAttemptsHere : newestAttemptsAbroad)
                         .merge(moveId.digest(), moveId.attempt(), Math::max);
             }
@@ -130,12 +138,7 @@ final class RecoveryEvidence {
 
     /** Lists each customer's newest move, if it led abroad. An audited move may have finished, unless its abort is audited too. */
     List<MoveId> listMovesAbroad() {
-        Set<MoveId> abortedMoves = new HashSet<>();
-        acceptedMovesByOrderId.forEach((id, moveId) -> {
-            if (abortOrderIds.contains(id)) {
-                abortedMoves.add(moveId);
-            }
-        });
+        Set<MoveId> abortedMoves = listAcceptedMoves(abortOrderIds);
         destinationsByOrderId.forEach((id, region) -> {
             MoveId moveId = acceptedMovesByOrderId.get(id);
             if (moveId != null && !abortedMoves.contains(moveId)) {
@@ -150,6 +153,32 @@ final class RecoveryEvidence {
                 .filter(move -> move.getValue() > newestAttemptsHere.getOrDefault(move.getKey(), 0))
                 .map(move -> new MoveId(move.getKey(), move.getValue()))
                 .toList();
+    }
+
+    /** Lists each customer's newest purge. An audited purge may have finished, unless its abort is audited too. */
+    List<MoveId> listPurges() {
+        Set<MoveId> purges = listAcceptedMoves(purgeOrderIds);
+        purges.removeAll(listAcceptedMoves(abortOrderIds));
+        purges.addAll(purgeReceiptIds);
+        Map<Digest, Integer> attempts = new TreeMap<>();
+        purges.forEach(purge -> attempts.merge(purge.digest(), purge.attempt(), Math::max));
+        return attempts.entrySet().stream()
+                .map(purge -> new MoveId(purge.getKey(), purge.getValue()))
+                .toList();
+    }
+
+    Map<Digest, HoldState> listHoldStates() {
+        return holds.listStates(outcomes.entrySet().stream()
+                .filter(result -> !Set.of("accepted", "outcome_unknown").contains(result.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
+    }
+
+    private Set<MoveId> listAcceptedMoves(Set<String> orderIds) {
+        return orderIds.stream()
+                .map(acceptedMovesByOrderId::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     /** Lists the customers with an order that may or may not have run. Erasing them is left to the operator. */
@@ -242,6 +271,11 @@ final class RecoveryEvidence {
                         .add(new Topology.User(region, user.path("name").asText()));
             }
         }
+        try {
+            holds.readEntry(entry);
+        } catch (DateTimeParseException e) {
+            throw new CommandException(CommandException.INVALID_ARGUMENT, position + " has no valid time", e);
+        }
         if (entry.has("outcome")) {
             outcomes.put(id, entry.path("outcome").asText());
             if (entry.hasNonNull("move_id")) {
@@ -259,6 +293,8 @@ final class RecoveryEvidence {
             destinationsByOrderId.put(id, entry.at("/order/destination").asText());
         } else if (entry.at("/order/action").asText().equals("abort")) {
             abortOrderIds.add(id);
+        } else if (entry.at("/order/action").asText().equals("purge")) {
+            purgeOrderIds.add(id);
         } else if (entry.at("/order/action").asText().equals("erase")) {
             if (!isLocalNode(entry.path("node").asText())) {
                 foreignOrderIds.add(id);

@@ -77,14 +77,16 @@ public final class RegionCommand {
             @Option(
                             names = "--receipts",
                             paramLabel = "PATH",
-                            description = "A receipt, or a directory of them, whose erasures are repeated. Repeatable.")
+                            description =
+                                    "A receipt, or a directory of them, whose erasures, moves and purges are enforced. Repeatable.")
                     @Nullable
                     List<Path> receipts,
             @Option(
                             names = "--audit-logs",
                             paramLabel = "PATH",
                             description =
-                                    "An audit log file, or a directory of them, whose erasures are repeated. Repeatable.")
+                                    "An audit log file, or a directory of them, whose erasures, moves, purges and legal holds"
+                                            + " are enforced. Repeatable.")
                     @Nullable
                     List<Path> auditLogs,
             @Option(
@@ -138,6 +140,7 @@ public final class RegionCommand {
                             .orElse(result)
                     : result;
             console.printResult(reported, reported::formatText);
+            reported.quarantine().describeUndonePurges(evidence.listPurges()).forEach(console::printProgress);
             if (result.incarnation() > 0) {
                 recordRecovery(router, result);
             }

@@ -20,6 +20,7 @@ import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.HoldState;
 import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -205,11 +207,14 @@ final class RegionRecovery {
         Set<Digest> erasedAbroad = evidence.listErasedAbroad();
         int erasureCount = erased.size() + erasedAbroad.size();
         List<MoveId> movesAbroad = evidence.listMovesAbroad();
+        List<MoveId> purges = evidence.listPurges();
+        Map<Digest, HoldState> holdStates = evidence.listHoldStates();
+        int otherCount = movesAbroad.size() + purges.size() + holdStates.size();
         requireArgument(
-                erasureCount + 2L * movesAbroad.size() <= Limits.MAX_REPEATED_ERASURES,
-                ("the files show %d erasures and %d moves, which count twice, and the limit is %d;"
+                erasureCount + 2L * otherCount <= Limits.MAX_REPEATED_ERASURES,
+                ("the files show %d erasures and %d moves, purges and legal holds, which count twice, and the limit is %d;"
                                 + " give only those since the oldest disk's state")
-                        .formatted(erasureCount, movesAbroad.size(), Limits.MAX_REPEATED_ERASURES));
+                        .formatted(erasureCount, otherCount, Limits.MAX_REPEATED_ERASURES));
         List<String> nodeNames = reports.stream()
                 .filter(RecoveryProcedure.Report::isRecovering)
                 .map(RecoveryProcedure.Report::nodeName)
@@ -250,6 +255,8 @@ final class RegionRecovery {
                 System.currentTimeMillis());
         procedure.setAttestation(attestation);
         procedure.addMovesAbroad(movesAbroad);
+        procedure.addPurges(purges);
+        procedure.addHoldStates(holdStates);
         procedure.addErasures(evidence.listErasureIds(erased), evidence.listErasureIds(erasedAbroad));
         procedure.addRevokedUsers(evidence.listRevokedUsers());
         Instant checkStart = computeCheckStart(reports);
@@ -414,7 +421,9 @@ final class RegionRecovery {
                         + " Restored records that may be neither served nor erased on proof are quarantined, such as those of a move that"
                         + " its destination has lost too, if another jurisdiction or --receipts has that move."
                         + " The erasures that another jurisdiction witnessed are repeated, and so are %d erasures from --receipts and --audit-logs."
-                        + " Any other customer who was erased in that time can reappear.")
+                        + " Any other customer who was erased in that time can reappear."
+                        + " The legal holds of that time stay in force only if --audit-logs has them, and its purged values are served again"
+                        + " unless one of those files has the purge.")
                 .formatted(
                         jurisdiction,
                         nodeNames.isEmpty() ? "two regions" : String.join(", ", nodeNames),

@@ -7,6 +7,7 @@ import io.domicile.cli.console.Console;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.HoldState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -95,6 +96,42 @@ class RecoveryEvidenceTest {
                 .hasMessageContaining("--attest-absent " + name);
         evidence.requireListedMembers(
                 TOPOLOGY, new Attestation(OptionalInt.empty(), true, false, false, List.of(name)));
+    }
+
+    @Test
+    void listsNewestPurgeThatIsNotAborted(@TempDir Path directory) throws IOException {
+        String digest = "a".repeat(32);
+        RecoveryEvidence evidence = createEvidence();
+
+        evidence.readAuditLogs(Files.write(
+                directory.resolve("audit.jsonl"),
+                List.of(
+                        formatAcceptedOrder("purge", digest + "-1", ""),
+                        formatAcceptedOrder("purge", digest + "-2", ""),
+                        formatAcceptedOrder("purge", digest + "-3", ""),
+                        formatAcceptedOrder("abort", digest + "-3", ""))));
+
+        assertThat(evidence.listPurges()).containsExactly(MoveId.parse(digest + "-2"));
+    }
+
+    /** A removal with a stated result follows at minute 10. The order of the put has no stated result, as in release 0.4.0. */
+    @ParameterizedTest
+    @CsvSource({"accepted,20,true", "outcome_unknown,20,true", "too_large,20,false", "accepted,5,false"})
+    void countsPutWithoutStateUnlessRefusedOrSuperseded(
+            String outcome, int minute, boolean expectsHold, @TempDir Path directory) throws IOException {
+        RecoveryEvidence evidence = createEvidence();
+
+        evidence.readAuditLogs(
+                Files.writeString(directory.resolve("audit.jsonl"), """
+                {"format_version": 1, "id": "1", "time": "2027-01-01T00:%2$02d:00Z", "order": {"action": "put_hold", "customer_digest": "%3$s"}}
+                {"format_version": 1, "id": "1", "outcome": "%1$s"}
+                {"format_version": 1, "id": "2", "time": "2027-01-01T00:10:00Z", "order": {"action": "remove_hold", "customer_digest": "%3$s"}}
+                {"format_version": 1, "id": "2", "time": "2027-01-01T00:10:00Z", "outcome": "accepted", "holds": {"commit_time": 7}}
+                """.formatted(outcome, minute, "a".repeat(32))));
+
+        assertThat(evidence.listHoldStates().values())
+                .map(HoldState::getHasHolds)
+                .containsExactly(expectsHold);
     }
 
     private static RecoveryEvidence createEvidence() {

@@ -153,7 +153,8 @@ public final class Moves {
                         .setAttempt(move.getAttempt())
                         .setEpoch(epoch)
                         .setPinned(false)
-                        .clearHasHolds()
+                        .setHasHolds(placement.getHasHolds()
+                                && !move.getDestinationJurisdiction().isEmpty())
                         .setHintJurisdiction(move.getDestinationJurisdiction())
                         .setErased(move.getDestinationJurisdiction().isEmpty())
                         .setNeedsWitness(move.getDestinationJurisdiction().isEmpty()),

@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveSummary;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.WitnessedErasure;
 import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
@@ -241,6 +242,12 @@ final class InventoryResponder {
                 .setHasDuplicate(Quarantine.isDuplicate(placement))
                 .setKnowsDuplicate(placement.getDuplicateJurisdictionsList().contains(requester))
                 .setLocationAttempt(location.attempt());
+        Move departure = Moves.find(placement, location.attempt());
+        if (placement.getHasHolds() && placement.getResidence() == Residence.RESIDENCE_ABSENT && departure != null) {
+            summary.getDepartureHoldsBuilder()
+                    .setCommitTime(departure.getDepartureTime())
+                    .setHasHolds(true);
+        }
         placement.getMoveSourcesList().stream()
                 .filter(source -> !source.getJurisdiction().equals(requester))
                 .forEach(source -> summary.addOtherSourceAttempts(source.getAttempt()));

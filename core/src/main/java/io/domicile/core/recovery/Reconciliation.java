@@ -29,6 +29,7 @@ import io.domicile.protocol.wire.IdReservation;
 import io.domicile.protocol.wire.InventoryReply;
 import io.domicile.protocol.wire.OwnershipClaim;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.RecoveryPlan;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.RecordStore;
@@ -67,7 +68,7 @@ final class Reconciliation {
     private final LocalShard localShard;
     private final String jurisdiction;
     private final Customers customers;
-    private final Map<Digest, Integer> finishedAttempts;
+    private final CustomerEvidence evidence;
     private final MarkedCustomers markedCustomers;
     private final Partition partition;
     private final RaftGroup group;
@@ -103,7 +104,7 @@ final class Reconciliation {
 
     Reconciliation(
             RecoveryContext context,
-            Map<Digest, Integer> finishedAttempts,
+            CustomerEvidence evidence,
             MarkedCustomers markedCustomers,
             Partition partition,
             RaftGroup group,
@@ -112,7 +113,7 @@ final class Reconciliation {
         localShard = context.localShard();
         jurisdiction = localShard.getJurisdiction().name();
         customers = context.customers();
-        this.finishedAttempts = finishedAttempts;
+        this.evidence = evidence;
         this.markedCustomers = markedCustomers;
         this.partition = partition;
         this.group = group;
@@ -524,8 +525,15 @@ final class Reconciliation {
         resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
         if (Customers.isResident(change.getHeader())) {
-            int finishedAttempt = finishedAttempts.getOrDefault(digest, 0);
-            copy.markUnprovenResident(change.getHeaderBuilder().getPlacementBuilder(), hasErasure, finishedAttempt);
+            Placement.Builder resolved = change.getHeaderBuilder().getPlacementBuilder();
+            copy.markUnprovenResident(resolved, hasErasure, evidence.getMoveAttempt(digest));
+            if (copy.precedesPurge(evidence.getPurgeAttempt(digest))) {
+                Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
+            }
+        }
+        if (!RecoveredHolds.tryRestoreHolds(customers.getStore(), copy, evidence.findHoldState(digest), change)
+                && awaitsRepair(digest)) {
+            return false;
         }
         boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
                 || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));

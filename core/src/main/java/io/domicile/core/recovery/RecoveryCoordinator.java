@@ -22,12 +22,10 @@ import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
-import io.domicile.protocol.wire.FinishedMove;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.IncarnationNotice;
 import io.domicile.protocol.wire.RecoveryStatus;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,8 +61,7 @@ public final class RecoveryCoordinator {
     private final Map<Leader, Reconciliation> reconciliations = new LinkedHashMap<>();
     private final MarkedCustomers markedCustomers;
 
-    /** Each customer's newest move abroad in the operator's receipts. */
-    private final Map<Digest, Integer> finishedAttempts = new HashMap<>();
+    private final CustomerEvidence evidence = new CustomerEvidence();
 
     /** The jurisdictions that have told this process the highest incarnation that they know. */
     private final Map<String, IncarnationNotice> surveyedJurisdictions = new TreeMap<>();
@@ -146,10 +143,7 @@ public final class RecoveryCoordinator {
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(identity))) {
-            for (FinishedMove move : order.getMovesAbroadList()) {
-                finishedAttempts.put(new Digest(move.getDigestHigh(), move.getDigestLow()), move.getAttempt());
-            }
-            finishedAttempts.keySet().removeIf(digest -> partitions.find(digest) == null);
+            evidence.addOrder(order, digest -> partitions.find(digest) != null);
             erasures = decodeErasures(order);
         }
         return null;
@@ -170,7 +164,7 @@ public final class RecoveryCoordinator {
         onJoin.run();
         erasures = null;
         if (incarnation != continuingIncarnation) {
-            finishedAttempts.clear();
+            evidence.clearEntries();
             earlierErasureCount = context.counters().getCount(Counter.ERASURES_REPEATED);
             markedCustomers.clearLists();
         }
@@ -265,8 +259,7 @@ public final class RecoveryCoordinator {
 
                     reconciliations.computeIfAbsent(
                             leader,
-                            _ -> new Reconciliation(
-                                    context, finishedAttempts, markedCustomers, partition, group, leader));
+                            _ -> new Reconciliation(context, evidence, markedCustomers, partition, group, leader));
                     dueGroups.add(group);
                     reconciliationTask.wakeTask();
                 }

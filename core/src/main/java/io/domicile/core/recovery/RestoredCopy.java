@@ -70,6 +70,13 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
         }
     }
 
+    /** Returns whether the records can have values that the purge with {@code attempt} has erased. */
+    boolean precedesPurge(int attempt) {
+        Move purge = Moves.find(header.getPlacement(), attempt);
+        return header.getGeneration() < attempt
+                && (header.getPlacement().getAttempt() < attempt || (purge != null && Moves.isUndecided(purge)));
+    }
+
     /** An abort that a recovery has decided proves nothing about the lost history. */
     private boolean provesAbort(int attempt) {
         Move move = Moves.find(header.getPlacement(), attempt);

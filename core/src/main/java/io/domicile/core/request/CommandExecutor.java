@@ -346,7 +346,7 @@ public final class CommandExecutor {
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {
         return request.hasCreateCustomer()
                 ? header.getSequence() == 0
-                : (Requests.isErase(request) || request.hasPrepareRestore())
+                : (Requests.isErase(request) || request.hasPrepareRestore() || request.hasListHolds())
                         && header.getPlacement().getLost();
     }
 

@@ -22,28 +22,31 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands on legal holds. Their names are a record, and the placement has what they forbid. */
-final class HoldCommands {
+public final class HoldCommands {
     /** Stands for the holds that the placement has, if a restore or a recovery has lost their names. */
-    private static final String RECOVERED_NAME = "recovered";
+    public static final String RECOVERED_NAME = "recovered";
 
     private HoldCommands() {}
 
-    /** Returns the refusal of a move, an erasure or a purge, or null. A lost customer has no records to protect. */
+    /** Returns the refusal of a move, an erasure or a purge, or null. A lost customer's records can be in a backup. */
     static Response.@Nullable Builder checkHolds(Placement placement, StartMove command) {
         boolean isMove =
                 !command.getPurge() && !command.getDestinationJurisdiction().isEmpty();
-        if (!Customers.isResident(placement) || !(isMove ? placement.getBlocksMove() : placement.getHasHolds())) {
+        if (!(Customers.isResident(placement) || placement.getLost())
+                || !(isMove ? placement.getBlocksMove() : placement.getHasHolds())) {
             return null;
         }
         String action = isMove ? "a move" : command.getPurge() ? "a purge" : "an erasure";
         return Failures.create(
                 FailureCode.FAILURE_CODE_HOLD_ACTIVE,
-                "a legal hold forbids " + action + " of the customer; 'customer hold list' shows the holds");
+                "a legal hold forbids " + action + " of the customer; 'customer hold list' shows the holds"
+                        + (placement.getLost() ? ". The customer is lost, so restore it before you remove them" : ""));
     }
 
     static HoldList readHolds(OwnedCustomer customer) {
         Placement placement = customer.getPlacement();
-        StoredRecord record = placement.getHasHolds() ? customer.getAppliedRecord(SystemKeys.HOLDS) : null;
+        StoredRecord record =
+                placement.getHasHolds() && !placement.getLost() ? customer.getAppliedRecord(SystemKeys.HOLDS) : null;
         HoldList list = record == null
                 ? HoldList.getDefaultInstance()
                 : Slice.copyOf(record.getValue()).parseMessage(HoldList.parser());
@@ -83,15 +86,27 @@ final class HoldCommands {
         Placement.Builder placement = customer.getPlacement().toBuilder()
                 .setHasHolds(!holds.isEmpty())
                 .setBlocksMove(blocksMove(holds));
-        change.addMutations(StoredRecord.newBuilder()
-                .setKey(SystemKeys.HOLDS)
-                .setVersion(change.getHeader().getVersion() + 1)
-                .setValue(HoldList.newBuilder().addAllHolds(holds).build().toByteString()));
+        change.addMutations(encodeHolds(holds, change));
         change.getHeaderBuilder().setPlacement(placement);
         if (undecided != null && undecided.getPurge() && placement.getHasHolds()) {
             Moves.abort(change, placement.setEpoch(placement.getEpoch() + 1).build(), undecided);
         }
-        return placements.describe(placement);
+        Response.Builder response = placements.describe(placement);
+        response.getPlacementBuilder()
+                .getHoldsBuilder()
+                .setCommitTime(change.getHeader().getCommitTime())
+                .setHasHolds(placement.getHasHolds())
+                .setBlocksMove(placement.getBlocksMove());
+        return response;
+    }
+
+    /** Returns the mutation with which {@code change} stores {@code holds}. */
+    public static StoredRecord encodeHolds(List<LegalHold> holds, Change.Builder change) {
+        return StoredRecord.newBuilder()
+                .setKey(SystemKeys.HOLDS)
+                .setVersion(change.getHeader().getVersion() + 1)
+                .setValue(HoldList.newBuilder().addAllHolds(holds).build().toByteString())
+                .build();
     }
 
     private static boolean blocksMove(List<LegalHold> holds) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.domicile.protocol.wire.HoldState;
 import io.domicile.server.json.StrictJson;
 import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.Identity;
@@ -62,7 +63,18 @@ public final class AuditLog implements AutoCloseable {
     /** A durable order that awaits its result. */
     public interface RecordedOrder {
         /** {@code outcome} is {@code accepted}, {@code redirected} or an error code. */
-        void recordResult(String outcome, @Nullable String moveId);
+        void recordResult(String outcome, @Nullable String moveId, @Nullable Holds holds);
+
+        default void recordResult(String outcome, @Nullable String moveId) {
+            recordResult(outcome, moveId, null);
+        }
+    }
+
+    /** What a customer's legal holds forbid after an edit, which has {@code commitTime} in microseconds since the epoch. */
+    public record Holds(long commitTime, boolean hasHolds, boolean blocksMove) {
+        Holds(HoldState state) {
+            this(state.getCommitTime(), state.getHasHolds(), state.getBlocksMove());
+        }
     }
 
     record OrderLine(
@@ -81,7 +93,8 @@ public final class AuditLog implements AutoCloseable {
             String time,
             String id,
             String outcome,
-            @Nullable String moveId) {}
+            @Nullable String moveId,
+            @Nullable Holds holds) {}
 
     private record WaitingLine(Object line, CompletableFuture<Boolean> durable) {}
 
@@ -132,8 +145,8 @@ public final class AuditLog implements AutoCloseable {
                 order);
         return appendLine(line)
                 .orTimeout(ORDER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .thenApply(durable -> (outcome, moveId) ->
-                        appendLine(new ResultLine(FORMAT_VERSION, Instant.now().toString(), id, outcome, moveId)));
+                .thenApply(durable -> (outcome, moveId, holds) -> appendLine(
+                        new ResultLine(FORMAT_VERSION, Instant.now().toString(), id, outcome, moveId, holds)));
     }
 
     /** Returns the number of lines that could not be written. */

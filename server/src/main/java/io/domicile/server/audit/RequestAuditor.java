@@ -58,7 +58,11 @@ public record RequestAuditor(
                     Consumer<Response> audited = response -> {
                         recorded.recordResult(
                                 describeOutcome(response),
-                                response.hasMove() ? response.getMove().getMoveId() : null);
+                                response.hasMove() ? response.getMove().getMoveId() : null,
+                                response.getPlacement().hasHolds()
+                                        ? new AuditLog.Holds(
+                                                response.getPlacement().getHolds())
+                                        : null);
                         responder.accept(response);
                     };
                     if (!request.hasForceRebuild()) {

@@ -52,24 +52,17 @@ class LostHistoryIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The recovery ignores the holds in the audit logs",
-            withExceptions = KnownBugException.class)
     void refusesErasureUnderLostHold() {
         CommandResult erasure = steps.tryCommand("customer erase eu:held");
 
-        checkPromise(() ->
-                assertThat(erasure.exitCode()).as("exit code of %s", erasure).isOne());
+        assertThat(erasure.stderr()).contains("hold_active");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The recovery ignores the purges in receipts and audit logs",
-            withExceptions = KnownBugException.class)
     void servesNoPurgedValue() {
         Curl.Response read = steps.createCurl("eu").sendRequest("GET", "eu:purged/records/passport");
 
-        checkPromise(() -> assertThat(read.body()).doesNotContain(SECRET));
+        assertThat(read.body()).doesNotContain(SECRET).contains("purge");
     }
 
     @Test

@@ -99,7 +99,6 @@ class LostMovesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "A lost customer has no holds, and accepts none", withExceptions = KnownBugException.class)
     void keepsRecordsOfLostCustomerUnderHold() {
         String exportCommand = "backup export us:held --region=eu-1 --at=" + lostTime;
         assertThat(steps.runCommand(exportCommand)).contains(SECRET);
@@ -108,8 +107,7 @@ class LostMovesIT {
         CommandResult erasure = steps.tryCommand("customer erase us:held --region=eu-1 --wait");
 
         String exported = steps.tryCommand(exportCommand).stdout();
-        checkPromise(
-                () -> assertThat(exported).as("the export after %s", erasure).contains(SECRET));
+        assertThat(exported).as("the export after %s", erasure).contains(SECRET);
     }
 
     @Test

@@ -31,6 +31,9 @@ final class QuarantineChecker {
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
     private final Set<Integer> recoveringJurisdictions = new HashSet<>();
 
+    /** The script gives a recovery the receipt of a purge that the restored disks precede. */
+    boolean hasLostPurge;
+
     QuarantineChecker(Environment environment) {
         this.environment = environment;
     }
@@ -107,8 +110,11 @@ final class QuarantineChecker {
      */
     private boolean isPossible(QuarantineReason reason, int jurisdiction) {
         return switch (reason) {
-            case QUARANTINE_REASON_UNDONE_MOVE, QUARANTINE_REASON_UNPROVEN_COPY, QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
+            case QUARANTINE_REASON_UNDONE_MOVE, QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
                 lossCounts[jurisdiction] > 0 && Arrays.stream(lossCounts).sum() > 1;
+            case QUARANTINE_REASON_UNPROVEN_COPY ->
+                lossCounts[jurisdiction] > 0
+                        && (hasLostPurge || Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;

@@ -4,12 +4,14 @@ import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.GroupStatus;
+import io.domicile.protocol.wire.HoldState;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
@@ -17,9 +19,11 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +42,8 @@ final class RecoveryOperator {
 
     final List<MoveId> foreignErasures = new ArrayList<>();
     final List<MoveId> movesAbroad = new ArrayList<>();
+    final List<MoveId> purges = new ArrayList<>();
+    final Map<Digest, HoldState> holdStates = new TreeMap<>();
 
     /** The customers that were lost while the jurisdiction served, including those who were found afterwards. */
     final Set<String> reportedLostCustomers = new HashSet<>();
@@ -322,6 +328,8 @@ final class RecoveryOperator {
             procedure.setAttestation(
                     recoversAll ? createAttestation() : new Attestation(OptionalInt.empty(), true, false));
             procedure.addMovesAbroad(movesAbroad);
+            procedure.addPurges(purges);
+            procedure.addHoldStates(holdStates);
             procedure.addErasures(erasures, foreignErasures);
         }
         try {

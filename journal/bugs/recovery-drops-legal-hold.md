@@ -1,0 +1,19 @@
+# A recovery dropped a legal hold, and a lost customer was erased under one
+
+**Found by** a model that tested the disclosed limits.
+
+**Symptom.** A hold that was added after the copies was gone after the recovery, although the command had the audit logs. A customer who had arrived with a hold was `lost`,
+and its erasure destroyed the only records, in the backup.
+
+**Cause.** The command ignored audited holds, and the log did not state an edit's result. The source forgot the hold at the cutover. The check of holds skipped lost customers.
+
+**Fix.** The audit log records the flags and the commit time after each edit. The source's tombstone keeps `has_holds`, and reports it in the inventory. The reconciliation
+sets the newer of both states before the group serves, and adds the name `recovered` if the restored header is older. A lost customer is checked, and lists its holds.
+
+**Rejected.** Edits of a lost customer's holds. A hold's name is contents, which a client sends only to a resident, so the operator restores the customer first.
+
+**Limit.** A put without a stated result counts as a hold that blocks moves. The logs of 0.4.0 do not say which hold a removal has named.
+
+**Tests.** `HoldAndPurgeRecoveryTest`, `LostHistoryIT.refusesErasureUnderLostHold`, `LostMovesIT.keepsRecordsOfLostCustomerUnderHold` and `RecoveryEvidenceTest`.
+
+**Cost.** Optional fields in the audit log, the order and the inventory. With holds in the files, the command refuses nodes of 0.4.0.
