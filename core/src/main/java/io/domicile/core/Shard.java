@@ -177,6 +177,7 @@ public final class Shard {
             components.purger.tick();
             components.checkpointer.tick();
             components.witnesses.tick();
+            components.regionWitnesses.tick();
             components.peers.persistDuePositions(components.health.isShuttingDown());
         }
         if (tickCount % TICKS_PER_DURABLE_END_RECORD == 0 || components.health.isShuttingDown()) {
@@ -230,6 +231,7 @@ public final class Shard {
         components.localShard.mergeTopology(topology);
         components.border.refresh();
         components.witnesses.updateWitnesses();
+        components.regionWitnesses.updateWitnesses();
         components.lifecycle.reconcile();
     }
 

@@ -37,6 +37,7 @@ import io.domicile.core.partition.Router;
 import io.domicile.core.partition.TickProposer;
 import io.domicile.core.partition.WaitList;
 import io.domicile.core.peer.Peers;
+import io.domicile.core.peer.RegionWitnesses;
 import io.domicile.core.peer.Session;
 import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.RaftGroup;
@@ -100,6 +101,7 @@ final class ShardComponents {
     final Border border;
     final Heartbeats heartbeats;
     final Witnesses witnesses;
+    final RegionWitnesses regionWitnesses;
     final Bootstrap bootstrap;
     final Departures departures;
     final IdleDetector idleDetector;
@@ -206,6 +208,11 @@ final class ShardComponents {
         expirySweeper = new ExpirySweeper(
                 clock, hybridClock.getMedianClock(), counters, health, loopScheduler, customers, router);
         border = new Border(localShard, counters, network, incarnations);
+        regionWitnesses = new RegionWitnesses(
+                localShard,
+                session,
+                peers,
+                () -> partitions.getActiveGroups().stream().anyMatch(RaftGroup::isEmpty));
         witnesses = new Witnesses(
                 localShard,
                 clock,
@@ -435,6 +442,7 @@ final class ShardComponents {
     /** A store with customers beside an empty log is evidence of lost state too. */
     private boolean isConfirmedAsNew() {
         return witnesses.isConfirmedAsNew()
+                && regionWitnesses.hasAllAnswers()
                 && !(store.getCustomerCount() > 0
                         && partitions.getGroups().stream().allMatch(RaftGroup::isEmpty));
     }

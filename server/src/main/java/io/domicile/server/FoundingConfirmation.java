@@ -42,7 +42,7 @@ final class FoundingConfirmation {
         } else if (!hasLoggedRefusal) {
             hasLoggedRefusal = true;
             LOG.error(
-                    "Cannot found the jurisdiction: the other jurisdictions cannot prove that it never had data. If it"
+                    "Cannot found the jurisdiction: the other nodes cannot prove that it never had data. If it"
                             + " has ever served, restore its disks and run 'region recover'. If not, run 'touch {}'",
                     files.getConfirmationPath());
         }

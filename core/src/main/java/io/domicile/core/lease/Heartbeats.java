@@ -304,6 +304,9 @@ public final class Heartbeats {
                 .setStartupMillis(health.getStartupMillis())
                 .setMinLogPriority(health.getMinLogPriority().level);
         shedder.writeDelays(reply);
+        if (from.acceptFrame(frame)) {
+            reply.setKnowsOtherDisk(from.getDiskRecord().hasSupersededDisks());
+        }
         if (from.acceptFrame(frame)
                 && session.isSettled()
                 && heartbeat.getSupportMillis() == settings.supportMillis()
@@ -330,7 +333,7 @@ public final class Heartbeats {
         }
         // A seed has the sequence numbers of newer records, so no merge could tell it from other data.
         long seedTime = incarnations.getSeedTime();
-        if (reply.getSeedTime() != seedTime && reply.getHasData() && listener.hasData()) {
+        if (link.sharesPartition && reply.getSeedTime() != seedTime && reply.getHasData() && listener.hasData()) {
             if (seedTime != 0 && (reply.getSeedTime() == 0 || reply.getSeedTime() > seedTime)) {
                 listener.rejectDisk(from, RejectionReason.REJECTION_REASON_CONFLICTING_SEED);
             }

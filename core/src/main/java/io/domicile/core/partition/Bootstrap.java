@@ -212,8 +212,8 @@ public final class Bootstrap {
         if (!isConfirmed && !hasLoggedWait) {
             hasLoggedWait = true;
             LOG.warn(
-                    "{}: a new jurisdiction serves only once the other jurisdictions have confirmed that it never had"
-                            + " data; start their nodes, and check the border ports",
+                    "{}: a new jurisdiction serves only once the other nodes have confirmed that it never had"
+                            + " data; start the nodes of all jurisdictions, and check their ports",
                     localShard);
         }
         return isConfirmed;

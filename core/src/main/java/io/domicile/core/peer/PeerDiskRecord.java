@@ -43,6 +43,10 @@ public final class PeerDiskRecord {
         return diskId;
     }
 
+    public boolean hasSupersededDisks() {
+        return !supersededDiskIds.isEmpty();
+    }
+
     /** Lists the lineages of the previous disk, if the last session began by distrusting an earlier disk. */
     public List<Long> getEndedLineageIds() {
         return endedLineageIds;

@@ -1,8 +1,9 @@
 package io.domicile.testing.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Polling;
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second node of every region is installed again with {@code --bootstrap}, while the first nodes keep running. */
 class PartialBootstrapIT {
@@ -25,9 +25,6 @@ class PartialBootstrapIT {
     private static final Duration OBSERVATION_TIME = Duration.ofSeconds(60);
 
     @Test
-    @ExpectedToFail(
-            value = "A founder asks only the replicas of its partition and witnesses abroad",
-            withExceptions = KnownBugException.class)
     void doesNotFoundLostPartitionsAgain() throws IOException {
         Curl curl = new Curl(CLUSTER, "eu-1", "admin");
         List<String> customerIds = IntStream.range(0, CUSTOMER_COUNT)
@@ -53,6 +50,8 @@ class PartialBootstrapIT {
                 () -> curl.sendOnce("GET", customerIds.get(pollCount.getAndIncrement() % CUSTOMER_COUNT))
                                 .status()
                         == 404);
-        KnownBugException.throwIf(isCustomerMissing, "a customer who was created is not found");
+        assertThat(isCustomerMissing)
+                .as("a customer who was created is not found")
+                .isFalse();
     }
 }

@@ -1,0 +1,16 @@
+# `--bootstrap` on some nodes founded their partitions again
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** In a cluster of one jurisdiction with two nodes per region, the second nodes started with `--bootstrap` on empty volumes. Their customers were then not found.
+
+**Cause.** A founder asked only the replicas of its partition and the witnesses abroad. Here all replicas were empty, and there was no witness.
+
+**Fix.** Without another jurisdiction, the other nodes of a node's region are its witnesses. Each shard exchanges heartbeats with them until it has stored their disks, also in a cluster
+that 0.4.0 has founded. A founder waits for their answers, and needs `founding-confirmed` if one knows an earlier disk of its node.
+
+**Rejected.** Refusing beside any node that has state: the nodes of a new cluster start minutes apart.
+
+**Test.** `PartialBootstrapIT`.
+
+**Cost.** An optional field in heartbeat replies, and one connection per shard to each node of its region. A new cluster of one jurisdiction serves only once all its nodes have started.
