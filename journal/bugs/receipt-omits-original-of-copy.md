@@ -15,5 +15,4 @@ data without being a holder.
 **Tests.** `CopiedDiskRecoveryTest` and `RestoredDeploymentIT`. The simulator's `ReceiptChecker` requires a retired placeholder for each disk
 that a disaster has rolled back in a jurisdiction of three nodes, and finds the planted bug `RECOVERY_OMITS_ORIGINAL_OF_COPY`.
 
-**Limit.** A copy that catches up from a trusted quorum needs no recovery, and gets no placeholder. Its original is a kept backup, which the
-promises exclude.
+**Limit.** A copy that catches up from a trusted quorum needs no recovery. A [later fix](receipt-omits-original-of-single-copy.md) covers it.

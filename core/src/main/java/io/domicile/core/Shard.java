@@ -17,11 +17,13 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.DueCustomerFinder;
 import io.domicile.core.transaction.WorkAgent;
+import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BorderMessage;
+import io.domicile.protocol.wire.OriginalDisk;
 import io.domicile.protocol.wire.RelayedBorderMessage;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.ShardStatus;
@@ -50,6 +52,8 @@ public final class Shard {
     private final boolean startsUntrusted;
     private @Nullable DiskListener diskListener;
     private long tickCount;
+    private long locationId;
+    private long placeholderId;
 
     /** Builds the shard and replays its write-ahead log. */
     public Shard(ShardIdentity identity, ShardSettings settings, Host host) {
@@ -71,6 +75,16 @@ public final class Shard {
                         + " both other regions until it has caught up",
                 components.localShard);
         components.partitions.getGroups().forEach(RaftGroup::markUnverified);
+    }
+
+    /**
+     * Notes, before {@link #start}, where the shard's files are.
+     *
+     * @param placeholderId negative, and equal in all shards of this process; it stands for the original if the files are a copy
+     */
+    public void setLocation(long locationId, long placeholderId) {
+        this.locationId = locationId;
+        this.placeholderId = placeholderId;
     }
 
     /** Starts the shard. It precedes every other event. */
@@ -96,6 +110,11 @@ public final class Shard {
         // It follows the records by which the groups remember an incomplete store.
         components.storeCommits.persistCommit();
         components.heartbeats.updateLinks();
+        OriginalDisk original = OriginalDisk.newBuilder()
+                .setPlaceholderId(placeholderId)
+                .setReplicaIdLimit(MapRanges.getFirstReplicaId(components.localShard.getJurisdiction()))
+                .build();
+        components.session.recordLocation(locationId, startsUntrusted ? original : null);
         components.session.begin(untrusted, () -> {
             components.store.clearDamage();
             // A crash may have interrupted a purge.

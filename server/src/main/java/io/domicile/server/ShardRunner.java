@@ -147,6 +147,7 @@ final class ShardRunner implements ShardInput {
             if (idSample != null) {
                 idSample.addStoredCustomers(storage.store());
             }
+            shard.setLocation(directory.computeLocationId(), directory.getPlaceholderId());
             if (directory.isUnverified()) {
                 shard.markUnverified();
             }

@@ -12,6 +12,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.OriginalDisk;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.Signed;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains the holder sets of the groups that this shard leads. It adds the disks of new replicas, retires those whose
+ * Maintains the holder sets of the groups that this shard leads. It adds the disks of new replicas and the originals of copies, retires those whose
  * destruction an operator has attested, and releases those that have erased a replica that left.
  */
 public final class HolderRegistry {
@@ -214,6 +215,21 @@ public final class HolderRegistry {
                         .setNodeId(replica.peer().getNodeId())
                         .setDiskId(replica.peer().getDiskId())
                         .build());
+            }
+        }
+        for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
+            for (OriginalDisk original :
+                    replica.peer().getLastReply().getLineage().getOriginalsList()) {
+                int nodeId = replica.peer().getNodeId();
+                if (replica.isReachable()
+                        && replica.id() < original.getReplicaIdLimit()
+                        && group.findHolder(replica.id(), nodeId, original.getPlaceholderId()) == null) {
+                    changes.add(Holder.newBuilder()
+                            .setReplicaId(replica.id())
+                            .setNodeId(nodeId)
+                            .setDiskId(original.getPlaceholderId())
+                            .build());
+                }
             }
         }
         for (Holder holder : group.getHolders()) {

@@ -5,8 +5,10 @@ import io.domicile.core.runtime.Durability;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.Lineage;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.OriginalDisk;
 import io.domicile.storage.WriteAheadLog;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One period in which this shard forgets nothing that it told a peer. Peers drop the messages of other sessions, so an
@@ -59,6 +61,8 @@ public final class Session {
                     .setRecoveryCount(lineage.getRecoveryCount() + 1)
                     .addAllEndedLineageIds(lineage.getEndedLineageIdsList())
                     .setHasOtherLineage(lineage.getHasOtherLineage())
+                    .setLocationId(lineage.getLocationId())
+                    .addAllOriginals(lineage.getOriginalsList())
                     .build();
             persistLineage();
         }
@@ -106,6 +110,31 @@ public final class Session {
     void recordOtherLineage() {
         if (!lineage.getHasOtherLineage()) {
             lineage = lineage.toBuilder().setHasOtherLineage(true).build();
+            persistLineage();
+        }
+    }
+
+    /**
+     * Stores the location of the files. A copy at the location of its original has replaced that, and any other copy may have
+     * left it behind.
+     *
+     * @param original describes that original if the files may be a copy, and is otherwise null
+     */
+    public void recordLocation(long locationId, @Nullable OriginalDisk original) {
+        if (locationId != lineage.getLocationId()) {
+            Lineage.Builder moved = lineage.toBuilder().setLocationId(locationId);
+            if (original != null && lineage.getLocationId() != 0) {
+                moved.addOriginals(original);
+            }
+            lineage = moved.build();
+            persistLineage();
+        }
+    }
+
+    /** Leaves the originals to a recovery, whose placeholder covers all other disks of the node. */
+    public void clearOriginals() {
+        if (lineage.getOriginalsCount() > 0) {
+            lineage = lineage.toBuilder().clearOriginals().build();
             persistLineage();
         }
     }

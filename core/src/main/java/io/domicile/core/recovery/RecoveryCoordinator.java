@@ -161,6 +161,7 @@ public final class RecoveryCoordinator {
         LOG.warn("{}: joins incarnation {} of its jurisdiction", localShard, incarnation);
         incarnations.setStartingRecoveryIds(identity.recoveryIds());
         planExecutor.startIncarnation(incarnation);
+        session.clearOriginals();
         onJoin.run();
         erasures = null;
         if (incarnation != continuingIncarnation) {

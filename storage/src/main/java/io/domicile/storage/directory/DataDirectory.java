@@ -12,6 +12,7 @@ import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -91,6 +93,9 @@ public final class DataDirectory implements AutoCloseable {
     private volatile boolean untrusted;
     private volatile boolean unverified;
     private boolean renewalFailed;
+
+    /** Its first hexadecimal digit is f, and the placeholders that recoveries count down from 0 never reach it. */
+    private final long placeholderId = new SecureRandom().nextLong(-(1L << 59), -(1L << 32));
 
     private DataDirectory(DirectoryLock lock, DiskLabel label, List<TrustMarker> markers, boolean untrusted) {
         this.markers = markers;
@@ -235,6 +240,23 @@ public final class DataDirectory implements AutoCloseable {
     /** Returns whether the directory was empty or may be an old copy. It stays true until {@link #markTrusted}. */
     public boolean isUntrusted() {
         return untrusted;
+    }
+
+    /** Returns a nonzero hash of the paths and devices of the directories. */
+    public long computeLocationId() {
+        return runOperation(lock.getDataDirectory(), () -> {
+            StringBuilder location = new StringBuilder();
+            for (Path directory : lock.listDirectories()) {
+                location.append(Files.getAttribute(directory, "unix:dev")).append(directory.toRealPath());
+            }
+            return UUID.nameUUIDFromBytes(location.toString().getBytes(StandardCharsets.UTF_8))
+                    .getMostSignificantBits();
+        });
+    }
+
+    /** Returns the random disk id that stands for the original, if this process runs on a copy. */
+    public long getPlaceholderId() {
+        return placeholderId;
     }
 
     /**

@@ -1,17 +1,14 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.RegionRecoveryTest.startErasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.MoveState;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The original of a copy has the same disk id, and still holds the records. */
 class CopiedDiskRecoveryTest {
@@ -42,23 +39,45 @@ class CopiedDiskRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a recovery lists the original of a copy", withExceptions = KnownBugException.class)
     void erasureWaitsForOriginalOfSingleCopy() {
         FaultScript.run(script -> {
             SimulatedNode node = script.getNode(EU, 2);
-            node.holdDown(true);
+            restartAtLocation(script, node, 1, false);
             node.getDevice().hasLiveOriginal = true;
-            node.markUntrusted();
-            node.release();
-            script.waitUntilSettled();
+            restartAtLocation(script, node, 2, true);
+            script.cluster.getRecoveryOperator(EU).start();
 
             int attempt = startErasure(script, EU);
             script.runForMillis(OBSERVATION_MILLIS);
 
-            MoveState state = script.getMove(EU, attempt).getState();
-            assertThat(state).isIn(MoveState.MOVE_STATE_ERASING, MoveState.MOVE_STATE_DONE);
-            checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_ERASING));
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            node.getDevice().hasLiveOriginal = false;
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    /** The cases are an upgrade, a rename of the directory, and a copy that has replaced its original. */
+    @ParameterizedTest
+    @CsvSource({"0,true", "1,false", "2,true"})
+    void erasureWaitsForNoOriginalWithoutCopyAtOtherLocation(long firstLocationId, boolean isUntrusted) {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            restartAtLocation(script, node, firstLocationId, false);
+            restartAtLocation(script, node, 2, isUntrusted);
+
+            script.waitForMoveReport(EU, startErasure(script, EU), MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    private static void restartAtLocation(
+            FaultScript script, SimulatedNode node, long locationId, boolean isUntrusted) {
+        node.holdDown(true);
+        node.getDevice().locationId = locationId;
+        if (isUntrusted) {
+            node.markUntrusted();
+        }
+        node.release();
+        script.waitUntilSettled();
     }
 
     private static void recoverFromCopies(FaultScript script, List<SimulatedNode> nodes) {

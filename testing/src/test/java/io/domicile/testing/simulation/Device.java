@@ -47,6 +47,9 @@ final class Device {
     /** The operator has not destroyed the last of those originals yet. */
     boolean hasLiveOriginal;
 
+    /** Identifies the paths and devices of the files, or is 0 if they never change. */
+    long locationId;
+
     /** The maps that are durable on the disk, or else those in the node's configuration. */
     Topology topology;
 

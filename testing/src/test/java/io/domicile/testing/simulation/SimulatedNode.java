@@ -395,6 +395,7 @@ final class SimulatedNode implements DiskListener {
         }
         workAgent = new SimulatedWorkAgent(cluster, this);
         startingShardCount = shards.size();
+        shards.forEach(each -> each.shard.setLocation(device.locationId, -device.locationId));
         if (unverified) {
             shards.forEach(each -> each.shard.markUnverified());
         }
