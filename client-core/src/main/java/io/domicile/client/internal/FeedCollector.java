@@ -75,9 +75,7 @@ public final class FeedCollector {
     /** Returns the cursors of {@code rangeCount} ranges, which is at most the number of partitions. */
     public static CompletableFuture<List<FeedCursor>> openFeed(
             Topology topology, Sender sender, boolean startsWithSnapshot, int rangeCount) {
-        // A snapshot needs only the incarnation.
-        List<CompletableFuture<Response>> answers = IntStream.range(
-                        0, startsWithSnapshot ? 1 : topology.partitionCount())
+        List<CompletableFuture<Response>> answers = IntStream.range(0, topology.partitionCount())
                 .mapToObj(topology::getFirstDigest)
                 .map(first -> sender.sendRequest(Request.newBuilder()
                         .setDigestHigh(first.high())
@@ -90,22 +88,20 @@ public final class FeedCollector {
                             .mapToInt(answer -> answer.join().getIncarnation())
                             .min()
                             .orElseThrow();
-                    long[] fromTimes = new long[topology.partitionCount()];
-                    if (!startsWithSnapshot) {
-                        Arrays.setAll(
-                                fromTimes,
-                                index -> answers.get(index)
-                                        .join()
-                                        .getChangePage()
-                                        .getWindow()
-                                        .getEndTime());
-                    }
+                    long[] openingTimes = answers.stream()
+                            .mapToLong(answer ->
+                                    answer.join().getChangePage().getWindow().getEndTime())
+                            .toArray();
                     List<FeedCursor> cursors = new ArrayList<>();
                     for (long range = 0; range < rangeCount; range++) {
-                        int first = (int) (range * fromTimes.length / rangeCount);
-                        int end = (int) ((range + 1) * fromTimes.length / rangeCount);
+                        int first = (int) (range * openingTimes.length / rangeCount);
+                        int end = (int) ((range + 1) * openingTimes.length / rangeCount);
                         cursors.add(FeedPosition.createCursor(
-                                topology, incarnation, first, Arrays.copyOfRange(fromTimes, first, end)));
+                                topology,
+                                incarnation,
+                                first,
+                                Arrays.copyOfRange(openingTimes, first, end),
+                                startsWithSnapshot));
                     }
                     return cursors;
                 });

@@ -48,14 +48,16 @@ public final class FeedPosition {
                                 == cursor.getFirstPartition() + cursor.getNextOffset());
     }
 
-    /** Returns the start of the range from {@code firstPartition} on, which has one element of {@code fromTimes} per partition. */
-    static FeedCursor createCursor(Topology topology, int incarnation, int firstPartition, long[] fromTimes) {
+    /** Returns the start of the range from {@code firstPartition} on, which has one element of {@code openingTimes} per partition. */
+    static FeedCursor createCursor(
+            Topology topology, int incarnation, int firstPartition, long[] openingTimes, boolean startsWithSnapshot) {
+        long[] fromTimes = startsWithSnapshot ? new long[openingTimes.length] : openingTimes;
         FeedCursor.Builder cursor = FeedCursor.newBuilder()
                 .setIncarnation(incarnation)
                 .setPartitionCount(topology.partitionCount())
                 .setFirstPartition(firstPartition)
                 .setStartTime(LongStream.of(fromTimes).max().orElseThrow());
-        return encodeTimes(cursor, fromTimes, fromTimes);
+        return encodeTimes(cursor, fromTimes, openingTimes);
     }
 
     FeedCursor toCursor() {

@@ -41,6 +41,7 @@ final class PageWriter {
     private final Customers customers;
     private final JournalReader journal;
     private final long fromTime;
+    private final long minEndTime;
     private final long endTime;
     private final boolean isForBackup;
     private final FeedWindow.Builder window;
@@ -50,10 +51,17 @@ final class PageWriter {
     private long remainingBytes;
     private Digest digest;
 
-    PageWriter(Customers customers, long fromTime, FeedWindow window, long maxBytes, boolean isForBackup) {
+    PageWriter(
+            Customers customers,
+            long fromTime,
+            long minEndTime,
+            FeedWindow window,
+            long maxBytes,
+            boolean isForBackup) {
         this.isForBackup = isForBackup;
         this.customers = customers;
         this.fromTime = fromTime;
+        this.minEndTime = minEndTime;
         this.window = window.toBuilder();
         journal = new JournalReader(customers.getStore());
         endTime = window.getEndTime();
@@ -64,7 +72,7 @@ final class PageWriter {
 
     /** Returns a writer at the same position, whose page can be discarded. */
     PageWriter copyForTrial() {
-        return new PageWriter(customers, fromTime, buildWindow(), remainingBytes, isForBackup);
+        return new PageWriter(customers, fromTime, minEndTime, buildWindow(), remainingBytes, isForBackup);
     }
 
     /** Returns the first customer who is not finished. */
@@ -327,8 +335,9 @@ final class PageWriter {
 
     /** A departure beyond the window is reported too, because it has erased the changes within. */
     private void writeDeparture() {
+        long openingTime = minEndTime == 0 ? endTime : Math.min(minEndTime, endTime);
         for (Move move : header.getPlacement().getMovesList().reversed()) {
-            if (move.getDepartureTime() > (fromTime == 0 ? endTime : fromTime)) {
+            if (move.getDepartureTime() > (fromTime == 0 ? openingTime : fromTime)) {
                 addEvent(createEvent(ChangeEventType.CHANGE_EVENT_TYPE_DEPARTED)
                         .setTime(move.getDepartureTime())
                         .setVersion(move.getDepartureVersion())

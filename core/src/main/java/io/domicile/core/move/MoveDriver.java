@@ -451,6 +451,14 @@ public final class MoveDriver {
         return delayMillis;
     }
 
+    /** Call it when a request joins the undecided move or purge of the customer. */
+    public void observeJoin(Digest digest) {
+        Progress progress = progressByCustomer.get(digest);
+        if (progress != null && progress.purge != null) {
+            progress.purge.observeRequest();
+        }
+    }
+
     private long advancePurge(OwnedCustomer customer, Progress progress, Move purge) {
         if (progress.purge == null) {
             progress.purge = new PurgeCommitter(

@@ -28,8 +28,8 @@ final class PurgeCommitter {
     private final RewriteEstimate estimate;
     private final RecordLoad recordLoad = new RecordLoad();
     private final int attempt;
-    /** On the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
-    private final long startMillis;
+    /** Of the latest request, on the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
+    private long startMillis;
 
     PurgeCommitter(
             Customers customers, LocalClock clock, Counters counters, Digest digest, int attempt, Runnable onLoaded) {
@@ -46,6 +46,11 @@ final class PurgeCommitter {
 
     boolean isFor(@Nullable Move move) {
         return move != null && move.getAttempt() == attempt;
+    }
+
+    /** The purge must also erase the records that have expired by now. */
+    void observeRequest() {
+        startMillis = clock.getRecentMillis();
     }
 
     /** Precedes {@link #tryCommit} until it is complete, since that finds expired records by their timers. */

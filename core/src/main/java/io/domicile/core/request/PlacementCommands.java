@@ -239,6 +239,7 @@ final class PlacementCommands {
 
     /** Answers a request for the undecided {@code move}, and frees the fields in which the caller stores its keyed result. */
     private Response.Builder joinMove(OwnedCustomer customer, Request request, Move move, Change.Builder change) {
+        driver.observeJoin(customer.getDigest());
         if (request.getIdempotencyKey().isEmpty()) {
             return describeMove(customer, move);
         }

@@ -59,6 +59,7 @@ final class FeedConsumer implements FeedCollector.Sender {
     private Failure lastFailure;
     private int outdatedIncarnation = -1;
     private boolean isPaused;
+    private boolean wasDisabledAtRequest;
     private boolean endsPagesInSnapshots;
     private FeedCollector collector;
 
@@ -108,6 +109,7 @@ final class FeedConsumer implements FeedCollector.Sender {
 
     /** Reads from now on. */
     void readNextPage() {
+        wasDisabledAtRequest = isFeedDisabled();
         if (isPaused) {
             events.scheduleMillis(maxPauseMillis, this::readNextPage);
         } else if (cursor == null) {
@@ -204,8 +206,7 @@ final class FeedConsumer implements FeedCollector.Sender {
         cluster.environment.addCount(isOutdated ? "feed_cursors_outdated" : "feed_failures", 1);
         boolean isExpected = switch (failure.getCode()) {
             case FAILURE_CODE_UNAVAILABLE, FAILURE_CODE_OVERLOADED, FAILURE_CODE_MOVING -> true;
-            case FAILURE_CODE_CONDITION_FAILED ->
-                isOutdated || cluster.maps.getMap(jurisdiction).feedRetentionSeconds() == 0;
+            case FAILURE_CODE_CONDITION_FAILED -> isOutdated || wasDisabledAtRequest || isFeedDisabled();
             default -> false;
         };
         require(isExpected, Invariant.FEED, () -> "the feed fails with " + failure);
@@ -214,6 +215,10 @@ final class FeedConsumer implements FeedCollector.Sender {
             cursor = null;
             startsWithSnapshot = true;
         }
+    }
+
+    private boolean isFeedDisabled() {
+        return cluster.maps.getMap(jurisdiction).feedRetentionSeconds() == 0;
     }
 
     private void startFeed(FeedCursor start) {

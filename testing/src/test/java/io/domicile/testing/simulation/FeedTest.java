@@ -13,6 +13,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.CustomerChangePage;
 import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.MoveState;
@@ -32,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +61,30 @@ class FeedTest {
             CustomerChangePage page = readChanges(script, readChanges(script, 0).getVersion());
             assertThat(page.getHasGap()).isTrue();
             assertThat(page.getHasMore()).isFalse();
+        });
+    }
+
+    /** The reader has stored a snapshot, and has crashed before it stored the cursor of that page. */
+    @Test
+    void reportsDepartureToReaderThatRepeatsItsFirstPage() {
+        runWithConsumer(900, (script, consumer) -> {
+            consumer.setPaused(true);
+            Topology topology = script.cluster.scenario.topology();
+            CompletableFuture<List<FeedCursor>> opening = FeedCollector.openFeed(topology, consumer, true, 1);
+            script.waitUntil(opening::isDone);
+            Supplier<List<ChangeEventType>> readFirstPage = () -> {
+                FeedCollector collector =
+                        new FeedCollector(topology, consumer, opening.join().getFirst());
+                CompletableFuture<FeedCollector.Page> page = collector.collectPage();
+                script.runForMillis(2_000);
+                collector.expirePage();
+                return page.join().events().stream().map(ChangeEvent::getType).toList();
+            };
+            assertThat(readFirstPage.get()).contains(ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT);
+
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            assertThat(readFirstPage.get()).contains(ChangeEventType.CHANGE_EVENT_TYPE_DEPARTED);
         });
     }
 

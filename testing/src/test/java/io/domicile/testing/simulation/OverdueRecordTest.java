@@ -67,6 +67,23 @@ class OverdueRecordTest {
     }
 
     @Test
+    void purgeErasesRecordsThatExpireBeforeASecondRequestJoinsIt() {
+        FaultScript.run(script -> {
+            long deadlineMillis = ExpirySteps.getWallMillis(script) + 30_000;
+            ExpirySteps.putRecords(script, 400, SECRET, deadlineMillis + 100);
+            ExpirySteps.putRecords(script, 120, "earlier", deadlineMillis);
+            script.runForMillis((int) (deadlineMillis + 30 - ExpirySteps.getWallMillis(script)));
+            int attempt = PurgeAndHoldTest.startPurge(script);
+            script.runForMillis(150);
+
+            assertThat(PurgeAndHoldTest.startPurge(script)).isEqualTo(attempt);
+
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(PurgeAndHoldTest.isStored(script, SECRET)).isFalse();
+        });
+    }
+
+    @Test
     void exportOmitsRecordThatExpiresBeforeItsLastPage() {
         FaultScript.run(FaultScript.createSettings(1_000), script -> {
             for (int index = 0; index < 5; index++) {
