@@ -28,6 +28,9 @@ public final class Limits {
     /** For so long, by its watermark, a customer remembers the counterparts of a transaction. */
     public static final long LINK_RETENTION_MILLIS = 24 * 3_600_000L;
 
+    /** The same in commit times, with a margin for the fast clocks by which links expire. */
+    public static final long MIN_LINK_LIFETIME_MICROS = LINK_RETENTION_MILLIS * 1_000 * 5 / 6;
+
     /** Bounds the value of any record, such as a stored result. It leaves room in an extent for its metadata. */
     public static final int MAX_STORED_VALUE_BYTES = 15 << 20;
 

@@ -1,5 +1,6 @@
 package io.domicile.server;
 
+import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.backup.ShardSeeder;
 import io.domicile.protocol.Topology;
 import io.domicile.server.memory.ShardMemory;
@@ -48,13 +49,13 @@ public final class NodeSeeder {
         return setup.location.jurisdiction();
     }
 
-    /** Copies the customers as of {@code time}. Each shard's thread calls {@code backup}. */
-    public ShardSeeder.Counts seedNode(long time, ShardSeeder.PageSource backup) {
+    /** Copies the customers as of the time of {@code audit}. Each shard's thread calls {@code backup}. */
+    public ShardSeeder.Counts seedNode(SeedAudit audit, ShardSeeder.PageSource backup) {
         List<SharedLog> logs = new ArrayList<>();
         // It is not opened as restored, because a refusal must leave a healthy directory trusted.
         try (DataDirectory directory = DataDirectory.open(setup.config.createDiskPaths(), setup.createStamp(), false)) {
             try {
-                return runShards(directory, logs, time, backup);
+                return runShards(directory, logs, audit, backup);
             } catch (CompletionException e) {
                 throw e.getCause() instanceof RuntimeException cause ? cause : e;
             } finally {
@@ -64,7 +65,7 @@ public final class NodeSeeder {
     }
 
     private ShardSeeder.Counts runShards(
-            DataDirectory directory, List<SharedLog> logs, long time, ShardSeeder.PageSource backup) {
+            DataDirectory directory, List<SharedLog> logs, SeedAudit audit, ShardSeeder.PageSource backup) {
         for (LogDirectory log : directory.listLogDirectories()) {
             logs.add(SharedLog.open(
                     new FileDisk(log.path(), Runnable::run, FatalErrors::haltProcess),
@@ -82,7 +83,7 @@ public final class NodeSeeder {
                 for (int stream = 0; stream < logDirectory.shardCount(); stream++) {
                     ShardTask task = new ShardTask(
                             directory, logs.get(logIndex), stream, logDirectory.firstShardIndex() + stream, barrier);
-                    results.add(CompletableFuture.supplyAsync(() -> task.seedShard(time, backup), executor));
+                    results.add(CompletableFuture.supplyAsync(() -> task.seedShard(audit, backup), executor));
                 }
             }
         }
@@ -109,7 +110,7 @@ public final class NodeSeeder {
             this.barrier = barrier;
         }
 
-        ShardSeeder.Counts seedShard(long time, ShardSeeder.PageSource backup) {
+        ShardSeeder.Counts seedShard(SeedAudit audit, ShardSeeder.PageSource backup) {
             int shardCount = setup.topology.shardCount();
             ShardMemory memory =
                     ShardMemory.detectLimits(((long) setup.config.memoryMib() << 20) / shardCount, shardCount);
@@ -121,7 +122,7 @@ public final class NodeSeeder {
                             settings.withCacheBytes(settings.cacheBytes(), 0))) {
                 long checkpointBytes = Math.min(MAX_CHECKPOINT_BYTES, memory.heapBytes() / CHECKPOINT_HEAP_DIVISOR);
                 ShardSeeder seeder = new ShardSeeder(
-                        setup.topology, setup.node.id(), shardIndex, time, checkpointBytes, log, store, backup);
+                        setup.topology, setup.node.id(), shardIndex, audit, checkpointBytes, log, store, backup);
                 barrier.arriveAndAwaitAdvance();
                 runSteps(seeder);
                 return seeder.getCounts();

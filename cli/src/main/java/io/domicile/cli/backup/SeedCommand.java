@@ -10,6 +10,7 @@ import io.domicile.cli.deploy.FirstStart;
 import io.domicile.cli.deploy.VolumeCheck;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.core.backup.BackupException;
+import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.backup.ShardSeeder;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
@@ -22,12 +23,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the work of {@code backup seed}. A picocli mixin. */
 final class SeedCommand {
+    private static final int MAX_LISTED_FINDING_COUNT = 1_000;
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The stopped node's node.json.")
     private Path configFile;
 
@@ -50,7 +54,9 @@ final class SeedCommand {
             long customerCount,
             long laterCustomerCount,
             long earlierCustomerCount,
-            long lostCustomerCount) {}
+            long lostCustomerCount,
+            long quarantinedCustomerCount,
+            List<SeedAudit.Finding> partialTransactions) {}
 
     void seedNode(Console console) throws IOException {
         NodeConfig config = NodeConfig.read(configFile);
@@ -61,7 +67,10 @@ final class SeedCommand {
                     requestedTime != null ? requestedTime : backup.fetchReport().getRestorePoint();
             requireTime(backup, seeder.getTopology(), time);
             backup.warnIfUnproven(backup.fetchReport(), time, console::printProgress);
-            ShardSeeder.Counts counts = copyCustomers(seeder, time, backup, console);
+            ShardSeeder.PageSource reader = createReader(backup, console);
+            SeedAudit audit = SeedAudit.auditBackup(seeder.getTopology(), reader, time);
+            ShardSeeder.Counts counts = copyCustomers(seeder, audit, reader);
+            List<SeedAudit.Finding> findings = audit.listFindings();
             new FirstStart(configFile).prepareDataDirectory(/* bootstrap= */ false, /* restored= */ true);
             Result result = new Result(
                     config.node(),
@@ -70,7 +79,9 @@ final class SeedCommand {
                     counts.exactCount() + counts.laterCount() + counts.earlierCount(),
                     counts.laterCount(),
                     counts.earlierCount(),
-                    counts.lostCount());
+                    counts.lostCount(),
+                    findings.size(),
+                    findings.stream().limit(MAX_LISTED_FINDING_COUNT).toList());
             console.printResult(result, () -> formatResult(result));
         }
     }
@@ -99,14 +110,17 @@ final class SeedCommand {
         }
     }
 
-    private ShardSeeder.Counts copyCustomers(NodeSeeder seeder, long time, BackupClient backup, Console console) {
+    private ShardSeeder.PageSource createReader(BackupClient backup, Console console) {
         ProgressThrottle throttle = new ProgressThrottle(console::printProgress);
-        ShardSeeder.PageSource reader = query -> {
+        return query -> {
             Supplier<BackupPage> answer = backup.requestPage(query);
             return () -> reportPage(answer.get(), throttle);
         };
+    }
+
+    private static ShardSeeder.Counts copyCustomers(NodeSeeder seeder, SeedAudit audit, ShardSeeder.PageSource reader) {
         try {
-            return seeder.seedNode(time, reader);
+            return seeder.seedNode(audit, reader);
         } catch (BackupException e) {
             throw new CommandException(
                     e.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT
@@ -130,13 +144,27 @@ final class SeedCommand {
         return """
                 Seeded %s from %s with %d customers as of %s.
                 %d were created or arrived later, %d have an earlier state because of a gap in the backup, and %d more are lost.
-                Seed the other nodes with the same --at, start all nodes, and run 'region recover'.""".formatted(
+                %sSeed the other nodes with the same --at and --agent, start all nodes, and run 'region recover'.""".formatted(
                         result.node(),
                         result.agent(),
                         result.customerCount(),
                         result.time(),
                         result.laterCustomerCount(),
                         result.earlierCustomerCount(),
-                        result.lostCustomerCount());
+                        result.lostCustomerCount(),
+                        formatFindings(result));
+    }
+
+    private static String formatFindings(Result result) {
+        return result.quarantinedCustomerCount() == 0
+                ? ""
+                : result.partialTransactions().stream()
+                        .map(finding -> "  %s: %s\n".formatted(finding.digest(), finding.transaction()))
+                        .collect(
+                                Collectors.joining(
+                                        "",
+                                        result.quarantinedCustomerCount()
+                                                + " are quarantined as partial_transaction, since they may have half of a transaction:\n",
+                                        "A later --at can avoid that. Otherwise restore or release them after the recovery.\n"));
     }
 }

@@ -10,6 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.backup.BackupStates;
+import io.domicile.core.backup.RestoreAudit;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
@@ -26,6 +27,7 @@ import java.time.Instant;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,12 @@ final class BackupReader implements AutoCloseable {
     /** Fails unless the backup has the state of the time, or no later one. A customer who has left fails with a hint. */
     State readCustomer(DomicileClient client, String customerId) {
         return readState(client, customerId, /* includesSystemRecords= */ false);
+    }
+
+    /** Returns the audit of a restore of the customers with {@code digests}, in the jurisdiction of {@code client}. */
+    RestoreAudit createAudit(DomicileClient client, Set<Digest> digests) {
+        Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
+        return new RestoreAudit(agent.client::requestPage, agent.time, digests);
     }
 
     private State readState(DomicileClient client, String customerId, boolean includesSystemRecords) {

@@ -14,6 +14,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
+import io.domicile.core.backup.RestoreAudit;
 import io.domicile.protocol.Role;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
@@ -56,6 +57,11 @@ public final class BackupRestorer {
             description = "For one customer: fail unless it still has the version that a preview has shown.")
     private @Nullable Long requiredVersion;
 
+    @Option(
+            names = "--accept-partial-transactions",
+            description = "Restore the customers even if other customers of their transactions are not restored.")
+    private boolean acceptsPartialTransactions;
+
     @Mixin
     private ConfirmationOption confirmation;
 
@@ -64,7 +70,11 @@ public final class BackupRestorer {
             String customer,
             String state,
             @JsonUnwrapped RestorePlan.@Nullable Effect effect,
+            List<String> partialTransactions,
             @Nullable ProblemJson error) {}
+
+    /** What the steps of one command share. */
+    private record Context(Router router, BackupReader reader, PartialRestoreCheck check) {}
 
     private interface Step {
         RestorePlan.Effect runStep(RestorePlan plan, BackupReader.State backup, @Nullable Long version)
@@ -79,9 +89,11 @@ public final class BackupRestorer {
                 BackupReader reader = new BackupReader(router, console, selection.getAgentName(), time, true)) {
             // Otherwise the fastest of the concurrent previews would select the jurisdiction.
             customerIds.forEach(id -> router.selectJurisdiction(Router.getIssuer(id)));
+            Context context =
+                    new Context(router, reader, new PartialRestoreCheck(reader, customerIds, console::printProgress));
             List<Outcome> previews = runConcurrently(
                     customerIds,
-                    id -> runStep(router, reader, id, "previewed", (plan, backup, version) -> {
+                    id -> runStep(context, id, "previewed", (plan, backup, version) -> {
                         requireVersion(requiredVersion == null || requiredVersion.equals(version));
                         return plan.previewRestore(backup);
                     }));
@@ -93,15 +105,15 @@ public final class BackupRestorer {
                 console.printProgress(formatOutcomes(previews).toString());
             }
             confirmation.requireConfirmation(describeEffects(previews));
-            printOutcomes(console, runConcurrently(previews, preview -> applyRestore(router, reader, preview)), "");
+            printOutcomes(console, runConcurrently(previews, preview -> applyRestore(context, preview)), "");
         }
     }
 
-    private Outcome applyRestore(Router router, BackupReader reader, Outcome preview) {
+    private Outcome applyRestore(Context context, Outcome preview) {
         Long previewedVersion = Objects.requireNonNull(preview.effect()).version();
         boolean needsSameVersion = !confirmation.isConfirmed() || requiredVersion != null;
         for (int attemptCount = 1; ; attemptCount++) {
-            Outcome outcome = runStep(router, reader, preview.customer(), "restored", (plan, backup, version) -> {
+            Outcome outcome = runStep(context, preview.customer(), "restored", (plan, backup, version) -> {
                 requireVersion(!needsSameVersion || Objects.equals(version, previewedVersion));
                 return plan.applyRestore(backup, /* acceptsLostKeys= */ previewedVersion == null);
             });
@@ -115,25 +127,28 @@ public final class BackupRestorer {
         }
     }
 
-    private static Outcome runStep(Router router, BackupReader reader, String customerId, String state, Step step) {
+    private Outcome runStep(Context context, String customerId, String state, Step step) {
         try {
-            RestorePlan.Effect effect =
-                    router.routeClient(customerId, client -> runAtHome(client, reader, customerId, step));
-            return new Outcome(customerId, effect.changesNothing() ? "unchanged" : state, effect, null);
+            return context.router.routeClient(
+                    customerId, client -> runAtHome(client, context, customerId, state, step));
         } catch (CommandException | DomicileException | UncheckedIOException e) {
-            return new Outcome(customerId, "failed", null, Problems.create(e));
+            return new Outcome(customerId, "failed", null, List.of(), Problems.create(e));
         }
     }
 
     /** The present records are read last, so that a concurrent write seldom falls between them and the restore. */
-    private static RestorePlan.Effect runAtHome(
-            DomicileClient client, BackupReader reader, String customerId, Step step) {
+    private Outcome runAtHome(DomicileClient client, Context context, String customerId, String state, Step step) {
         try (RestorePlan plan = new RestorePlan(client, customerId)) {
             requireNotAbroad(client, customerId);
-            BackupReader.State backup = reader.readCustomer(client, customerId);
+            BackupReader.State backup = context.reader.readCustomer(client, customerId);
+            RestoreAudit.Result audit = context.check.auditCustomer(client, backup.summary());
             Long version = plan.readPresentRecords();
+            List<String> transactions = PartialRestoreCheck.listTransactions(client, customerId, audit, version);
+            requireWholeTransactions(transactions);
             try {
-                return step.runStep(plan, backup, version);
+                RestorePlan.Effect effect = step.runStep(plan, backup, version);
+                return new Outcome(
+                        customerId, effect.changesNothing() ? "unchanged" : state, effect, transactions, null);
             } catch (CommandException | DomicileException e) {
                 if (!plan.hasStarted()) {
                     throw e;
@@ -146,6 +161,20 @@ public final class BackupRestorer {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void requireWholeTransactions(List<String> partialTransactions) {
+        if (!partialTransactions.isEmpty() && !acceptsPartialTransactions) {
+            throw new DomicileException(
+                    ErrorCode.CONDITION_FAILED,
+                    "the restore would leave " + describePartialTransactions(partialTransactions)
+                            + "; name the other customers too, or pass --accept-partial-transactions");
+        }
+    }
+
+    private static String describePartialTransactions(List<String> transactions) {
+        return "only a part of " + Console.escapeControlCharacters(String.join(", and of ", transactions))
+                + (transactions.size() >= RestoreAudit.MAX_FINDING_COUNT ? ", and perhaps of more" : "");
     }
 
     private static void requireNotAbroad(DomicileClient client, String customerId) {
@@ -227,7 +256,10 @@ public final class BackupRestorer {
                         effect.undoneWriteCount(),
                         effect.putCount(),
                         effect.deleteCount(),
-                        outcome.state());
+                        outcome.partialTransactions().isEmpty()
+                                ? outcome.state()
+                                : outcome.state() + ", with "
+                                        + describePartialTransactions(outcome.partialTransactions()));
             }
         }
         return table;

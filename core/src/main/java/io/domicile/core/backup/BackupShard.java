@@ -184,7 +184,9 @@ public final class BackupShard {
                 topology.getLastDigest(progress.getPartition())));
         if (last.compareTo(first) < 0
                 || (query.hasPosition()
-                        && Versions.isBefore(query.getPosition().getNextKey(), Versions.FIRST_RECORD))) {
+                        && Versions.isBefore(
+                                query.getPosition().getNextKey(),
+                                query.hasParts() ? Versions.WRITES : Versions.FIRST_RECORD))) {
             throw new BackupException(
                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "the query has an empty range or a malformed position");
         }

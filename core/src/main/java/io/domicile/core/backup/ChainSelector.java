@@ -54,7 +54,7 @@ final class ChainSelector {
         return null;
     }
 
-    private static long getLastCut(BackupChain chain) {
+    static long getLastCut(BackupChain chain) {
         return Math.max(chain.getCompleteTime(), chain.getResolvedTime());
     }
 }

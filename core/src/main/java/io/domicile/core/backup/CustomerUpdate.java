@@ -1,7 +1,12 @@
 package io.domicile.core.backup;
 
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
@@ -62,6 +67,7 @@ final class CustomerUpdate {
         if (isRepair && repository.getStore().isCustomerDamaged(update.digest)) {
             update.header = update.header.eraseHistory();
         }
+        update.addArrivalPeriod();
         update.addEvents(events);
         repository.writeCustomer(update.digest, update.previous, update.header, update.mutations);
         return update.header.needsSnapshot();
@@ -69,6 +75,23 @@ final class CustomerUpdate {
 
     static Digest getDigest(DigestHeader customer) {
         return new Digest(customer.getDigestHigh(), customer.getDigestLow());
+    }
+
+    /** A customer who did not reside here at the feed's position has no earlier part of this stay. */
+    private void addArrivalPeriod() {
+        long fromTime = progress.getPosition().getFromTime();
+        boolean wasAway = !Customers.isResident(previous.source())
+                && !previous.source().getPlacement().getLost();
+        if (fromTime != 0 && wasAway && Customers.isResident(header.source())) {
+            addPeriod(PartRecords.WRITE_PERIODS, incarnation, 0, fromTime);
+        }
+    }
+
+    private void addPeriod(ByteString prefix, int periodIncarnation, long afterTime, long endTime) {
+        if (afterTime < endTime) {
+            mutations.add(
+                    PartRecords.encodePeriod(prefix, periodIncarnation, new PartRecords.Period(afterTime, endTime)));
+        }
     }
 
     private void addEvents(List<ChangeEvent> events) {
@@ -95,7 +118,7 @@ final class CustomerUpdate {
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
             lastWriteTime = change.getTime();
-            mutations.add(Versions.encodeWrite(change, new Stamp(incarnation, change.getTime())));
+            mutations.add(PartRecords.encodeWrite(change, new Stamp(incarnation, change.getTime()), presentHeader));
         }
     }
 
@@ -113,6 +136,7 @@ final class CustomerUpdate {
             return;
         }
         addSnapshotVersions(page);
+        addSnapshotParts(page, list);
         if (page.getLast()) {
             BackupChain chain = list.removeLast();
             list.add(chain.toBuilder()
@@ -135,6 +159,24 @@ final class CustomerUpdate {
             boolean mayBeLater = hasLaterWrite && record.getVersion() > page.getVersion();
             addVersion(page, record, mayBeLater ? presentHeader.getCommitTime() : page.getTime());
         }
+    }
+
+    private void addSnapshotParts(ChangeEvent page, List<BackupChain> list) {
+        page.getLinksList()
+                .forEach(each -> mutations.add(PartRecords.encodeLink(each.getLink(), each.getVersion(), incarnation)));
+        if (page.hasLinksAfterTime()) {
+            addPeriod(PartRecords.LINK_PERIODS, incarnation, page.getLinksAfterTime(), page.getTime());
+        }
+        // The other system records can have the version of the next write.
+        long inheritedVersion = page.getMutationsList().stream()
+                .filter(record -> Floors.getIncarnation(record.getVersion()) < incarnation)
+                .filter(record -> !SystemKeys.isSystemKey(record.getKey())
+                        || ResultKeys.isKeyedResult(Slice.copyOf(record.getKey())))
+                .mapToLong(StoredRecord::getVersion)
+                .reduce(list.getLast().getInheritedVersion(), Math::max);
+        list.add(list.removeLast().toBuilder()
+                .setInheritedVersion(inheritedVersion)
+                .build());
     }
 
     /** A later chain is from before a crash, and the feed will send its successor. One of the same time is continued. */
@@ -170,6 +212,12 @@ final class CustomerUpdate {
                     .setEndTime(endTime)
                     .setResolvedTime(Math.max(chain.getResolvedTime(), writeTime))
                     .build());
+            // A purge drops the chain, and keeps its writes.
+            addPeriod(
+                    PartRecords.WRITE_PERIODS,
+                    chain.getIncarnation(),
+                    chain.getTime(),
+                    list.getLast().getResolvedTime());
         }
     }
 

@@ -108,7 +108,7 @@ final class HistoryCleaner {
         if (horizon.isBefore(stamp)) {
             return true;
         }
-        if (hasPassedHorizon || stamp.isBefore(start)) {
+        if (hasPassedHorizon || stamp.isBefore(start) || PartRecords.PREFIXES.contains(prefix)) {
             mutations.add(createRemoval(version.getKey().toByteString()));
         } else if (Versions.isDeletion(version)) {
             deletionKey = version.getKey().toByteString();

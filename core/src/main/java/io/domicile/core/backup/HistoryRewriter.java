@@ -26,7 +26,9 @@ final class HistoryRewriter implements Repository.WriteObserver {
     /** {@code header} is that of its start, and {@code nextKey} the first key that {@code target} lacks. */
     private record Rewrite(Digest digest, StoredHeader header, RecordStore.Import target, ByteString nextKey) {
         boolean retainsKey(Slice key) {
-            return SystemKeys.isSystemKey(key) || !header.precedesPendingPurge(Versions.getStamp(key));
+            return SystemKeys.isSystemKey(key)
+                    || PartRecords.isPartKey(key)
+                    || !header.precedesPendingPurge(Versions.getStamp(key));
         }
     }
 

@@ -133,7 +133,8 @@ final class PartitionFollower {
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
                 .setIssuer(settings.jurisdiction())
-                .setReadChanges(position.toBuilder().setBackup(settings.describeDisk()))
+                .setReadChanges(
+                        position.toBuilder().setBackup(settings.describeDisk()).setIncludesLinks(true))
                 .build();
     }
 

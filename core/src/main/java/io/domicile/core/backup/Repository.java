@@ -180,8 +180,8 @@ final class Repository {
         return count[0];
     }
 
-    private @Nullable StoredRecord findFirstRecord(
-            Digest digest, ByteString fromKey, ByteString toKey, boolean reverse) {
+    @Nullable
+    StoredRecord findFirstRecord(Digest digest, ByteString fromKey, ByteString toKey, boolean reverse) {
         List<StoredRecord> records = new ArrayList<>(1);
         store.scanRecords(digest, fromKey, toKey, reverse, record -> !records.add(record));
         return records.isEmpty() ? null : records.getFirst();

@@ -8,10 +8,12 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPage;
 import io.domicile.protocol.wire.BackupPosition;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.PartQuery;
 import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class RepositoryReader {
     private static final int CUSTOMER_OVERHEAD_BYTES = 256;
     private static final int LISTED_CUSTOMER_COUNT = 256;
+    private static final int PART_BYTES = 128;
+    private static final int MAX_PART_COUNT = 10_000;
     private static final long MAX_COUNTED_WRITES = 1_000_000;
 
     /** After so many unneeded versions of one key, a new scan is cheaper. */
@@ -87,7 +91,11 @@ final class RepositoryReader {
             }
             BackupPosition position =
                     continues && !isErased ? query.getPosition() : startCustomer(digest, header, customer);
-            position = position == null ? null : readRecords(digest, position, header, customer);
+            if (position != null) {
+                position = query.hasParts()
+                        ? readParts(digest, position, customer)
+                        : readRecords(digest, position, header, customer);
+            }
             customer.setLast(position == null);
             return position;
         } catch (DamagedCustomerException e) {
@@ -127,6 +135,9 @@ final class RepositoryReader {
         }
         BackupChain chain = selection.chain();
         customer.setHeader(header.describeSource(chain));
+        if (query.hasParts()) {
+            return startParts(selection, header, customer);
+        }
         Stamp end = includeDecidedPart(digest, new Stamp(chain.getIncarnation(), selection.time()), chain);
         StoredRecord write = repository.findLastWrite(digest, chain, end.time());
         customer.setMatch(selection.match())
@@ -147,6 +158,45 @@ final class RepositoryReader {
                 .setEndTime(end.time())
                 .setNextKey(Versions.FIRST_RECORD)
                 .build();
+    }
+
+    private BackupPosition startParts(
+            ChainSelector.Selection selection, StoredHeader header, BackupCustomer.Builder customer) {
+        int incarnation = selection.chain().getIncarnation();
+        customer.setMatch(selection.match()).setTime(selection.time()).setStateIncarnation(incarnation);
+        return BackupPosition.newBuilder()
+                .setGeneration(header.storeGeneration())
+                .setIncarnation(incarnation)
+                .setEndTime(selection.time())
+                .setNextKey(Versions.WRITES)
+                .build();
+    }
+
+    private @Nullable BackupPosition readParts(
+            Digest digest, BackupPosition position, BackupCustomer.Builder customer) {
+        PartQuery parts = query.getParts();
+        if (customer.getMatch() == BackupMatch.BACKUP_MATCH_EXACT && parts.getEndTime() == 0) {
+            // The range is empty, as for most customers of a seed.
+            customer.setListedVersion(0);
+            return null;
+        }
+        Stamp state = new Stamp(position.getIncarnation(), position.getEndTime());
+        PartReader reader = new PartReader(repository, digest, progress, parts, query.getTime(), state);
+        if (customer.getFirst()) {
+            reader.addUnknownPeriods(customer.setListedVersion(reader.findListedVersion()));
+            addCustomerId(digest, customer);
+        }
+        ByteString nextKey = reader.addParts(
+                position.getNextKey(), Math.clamp(remainingBytes / PART_BYTES, 1, MAX_PART_COUNT), customer);
+        remainingBytes -= (long) PART_BYTES * reader.getVisitedCount();
+        return nextKey == null ? null : position.toBuilder().setNextKey(nextKey).build();
+    }
+
+    private void addCustomerId(Digest digest, BackupCustomer.Builder customer) {
+        StoredRecord id = query.getIncludesSystemRecords() ? store.getRecord(digest, SystemKeys.CUSTOMER_ID) : null;
+        if (id != null) {
+            customer.addRecords(id);
+        }
     }
 
     /** A customer is locked from a prepare to its resolve, so only its next write can have been decided before the cut. */
@@ -173,10 +223,7 @@ final class RepositoryReader {
         if (key != null) {
             return position.toBuilder().setNextKey(key).build();
         }
-        StoredRecord id = query.getIncludesSystemRecords() ? store.getRecord(digest, SystemKeys.CUSTOMER_ID) : null;
-        if (id != null) {
-            customer.addRecords(id);
-        }
+        addCustomerId(digest, customer);
         return null;
     }
 

@@ -7,6 +7,7 @@ import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class SeedHeaders {
     private SeedHeaders() {}
 
     /** Returns null for a resident whom a recovery has forgotten since. {@code customer} is a first part. */
-    static @Nullable CustomerHeader createHeader(BackupCustomer customer) {
+    static @Nullable CustomerHeader createHeader(BackupCustomer customer, boolean mayBePartial) {
         CustomerHeader newest = customer.getHeader();
         CustomerHeader.Builder header =
                 newest.toBuilder().clearFirstDeadlineMillis().clearJournalExpiryMillis();
@@ -30,6 +31,8 @@ final class SeedHeaders {
                         .setResidence(Residence.RESIDENCE_ABSENT)
                         .setLost(true);
                 header.setGeneration(newest.getGeneration() + 1);
+            } else if (mayBePartial) {
+                Quarantine.addReason(placement, QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION);
             }
         } else if (residence == Residence.RESIDENCE_STAGING || residence == Residence.RESIDENCE_PREPARED) {
             // Without a stream, the source must send all records again.

@@ -30,12 +30,14 @@ final class SeedLog {
     private final WriteAheadLog log;
     private final RecordStore store;
     private final long time;
+    private final long checksum;
     private StoreCommit lastCommit = StoreCommit.getDefaultInstance();
     private long earlierSeedTime;
     private boolean hasState;
 
     /** Replays {@code log}. Throws {@link BackupException} unless the shard is empty, or has only a seed of the same {@code time}. */
-    SeedLog(WriteAheadLog log, RecordStore store, long time) {
+    SeedLog(WriteAheadLog log, RecordStore store, long time, long checksum) {
+        this.checksum = checksum;
         this.log = log;
         this.store = store;
         this.time = time;
@@ -66,6 +68,7 @@ final class SeedLog {
         appendRecord(LogRecord.newBuilder()
                 .setIncarnations(IncarnationState.newBuilder()
                         .setSeedTime(time)
+                        .setSeedChecksum(checksum)
                         .setHighest(highestIncarnation)
                         .setNewestWriteMillis(time / 1000)));
     }

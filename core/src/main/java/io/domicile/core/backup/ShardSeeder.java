@@ -77,6 +77,7 @@ public final class ShardSeeder {
 
     private final Topology topology;
     private final Topology.Jurisdiction map;
+    private final SeedAudit audit;
     private final long time;
     private final long checkpointBytes;
     private final RecordStore store;
@@ -96,23 +97,24 @@ public final class ShardSeeder {
      * Replays {@code log}, and changes nothing.
      *
      * @param checkpointBytes the unsaved changes at which the store is saved
-     * @throws BackupException unless the shard is empty, or has only a seed of the same {@code time}
+     * @throws BackupException unless the shard is empty, or has only a seed of the same time
      */
     public ShardSeeder(
             Topology topology,
             int nodeId,
             int shardIndex,
-            long time,
+            SeedAudit audit,
             long checkpointBytes,
             WriteAheadLog log,
             RecordStore store,
             PageSource backup) {
         this.topology = topology;
-        this.time = time;
+        this.audit = audit;
+        time = audit.getTime();
         this.checkpointBytes = checkpointBytes;
         this.store = store;
         this.backup = backup;
-        this.log = new SeedLog(log, store, time);
+        this.log = new SeedLog(log, store, time, audit.computeChecksum());
         map = topology.locateNode(nodeId).jurisdiction();
         hybridTime = time;
         for (int partition = 0; partition <= topology.getCatalogPartition(); partition++) {
@@ -223,13 +225,13 @@ public final class ShardSeeder {
 
     private @Nullable OpenCustomer beginCustomer(BackupCustomer first) {
         highestIncarnation = Math.max(highestIncarnation, first.getPartitionIncarnation());
-        CustomerHeader header = SeedHeaders.createHeader(first);
+        Digest digest = PartLister.getDigest(first);
+        CustomerHeader header = SeedHeaders.createHeader(first, audit.needsQuarantine(digest));
         if (header == null) {
             return null;
         }
         hybridTime = Math.max(hybridTime, header.getCommitTime());
         countCustomer(first, 1);
-        Digest digest = new Digest(first.getDigestHigh(), first.getDigestLow());
         return new OpenCustomer(first, header.toBuilder(), store.beginImport(digest, header.getGeneration()));
     }
 

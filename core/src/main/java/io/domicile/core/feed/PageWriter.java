@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.JournalKind;
 import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.SnapshotPosition;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -43,7 +44,9 @@ final class PageWriter {
     private final long fromTime;
     private final long minEndTime;
     private final long endTime;
+    private final ReadChanges command;
     private final boolean isForBackup;
+    private final @Nullable LinkWriter links;
     private final FeedWindow.Builder window;
     private final ChangePage.Builder page = ChangePage.newBuilder();
     private final HeaderView header = new HeaderView();
@@ -51,17 +54,13 @@ final class PageWriter {
     private long remainingBytes;
     private Digest digest;
 
-    PageWriter(
-            Customers customers,
-            long fromTime,
-            long minEndTime,
-            FeedWindow window,
-            long maxBytes,
-            boolean isForBackup) {
-        this.isForBackup = isForBackup;
+    PageWriter(Customers customers, ReadChanges command, FeedWindow window, long maxBytes) {
+        this.command = command;
         this.customers = customers;
-        this.fromTime = fromTime;
-        this.minEndTime = minEndTime;
+        isForBackup = command.hasBackup();
+        links = isForBackup && command.getIncludesLinks() ? new LinkWriter(customers.getStore(), header) : null;
+        fromTime = command.getFromTime();
+        minEndTime = command.getMinEndTime();
         this.window = window.toBuilder();
         journal = new JournalReader(customers.getStore());
         endTime = window.getEndTime();
@@ -72,7 +71,7 @@ final class PageWriter {
 
     /** Returns a writer at the same position, whose page can be discarded. */
     PageWriter copyForTrial() {
-        return new PageWriter(customers, fromTime, minEndTime, buildWindow(), remainingBytes, isForBackup);
+        return new PageWriter(customers, command, buildWindow(), remainingBytes);
     }
 
     /** Returns the first customer who is not finished. */
@@ -218,6 +217,9 @@ final class PageWriter {
         for (JournalReader.Entry change : changes) {
             ChangeEvent.Builder event = change.toEvent(digest, customerId);
             systemBytes += addSystemRecords(event, change);
+            if (links != null) {
+                links.addLinkOfChange(digest, event);
+            }
             page.addEvents(event);
             window.setCustomerTime(change.time());
             if (systemBytes >= MAX_SYSTEM_BYTES) {
@@ -247,6 +249,9 @@ final class PageWriter {
                     .setLast(true)
                     .setCompleteTime(next.time());
             addSystemRecords(event, next);
+            if (links != null) {
+                event.setLinksAfterTime(0);
+            }
             addEvent(event);
             window.setCustomerTime(next.time());
         } else {
@@ -298,6 +303,11 @@ final class PageWriter {
         while (nextKey != null && SystemKeys.isSystemKey(nextKey) && !isFull()) {
             nextKey = scanRecords(nextKey, snapshot.getVersion(), event);
         }
+        if (links != null
+                && LinkWriter.precedesLastLink(snapshot.getNextKey())
+                && !LinkWriter.precedesLastLink(nextKey)) {
+            event.setLinksAfterTime(links.findLinksAfterTime(digest));
+        }
         long completeTime = header.getVersion() == snapshot.getVersion()
                 ? snapshot.getCompleteTime()
                 : Math.max(snapshot.getCompleteTime(), header.getCommitTime());
@@ -318,7 +328,9 @@ final class PageWriter {
                 .getStore()
                 .scanSlice(digest, fromKey, 0, Math.max(1, remainingBytes), record -> {
                     boolean isUserRecord = !SystemKeys.isSystemKey(record.getKey());
-                    if (!isUserRecord && !(isForBackup && SystemKeys.isBackedUp(record.getKey()))) {
+                    if (!isUserRecord && links != null && links.tryAddLink(record, event)) {
+                        return true;
+                    } else if (!isUserRecord && !(isForBackup && SystemKeys.isBackedUp(record.getKey()))) {
                         return !omittedKeys.add(record.getKey().toByteString());
                     } else if (!isUserRecord || record.getVersion() <= version) {
                         event.addMutations(record.toMessage());
@@ -330,7 +342,8 @@ final class PageWriter {
         if (nextKey == null || !SystemKeys.isSystemKey(nextKey)) {
             return nextKey;
         }
-        return isForBackup ? SystemKeys.findBackedUpKey(nextKey) : null;
+        ByteString backedUpKey = isForBackup ? SystemKeys.findBackedUpKey(nextKey) : null;
+        return links != null ? LinkWriter.findNextKey(nextKey, backedUpKey) : backedUpKey;
     }
 
     /** A departure beyond the window is reported too, because it has erased the changes within. */

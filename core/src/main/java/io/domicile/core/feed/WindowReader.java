@@ -53,8 +53,7 @@ final class WindowReader {
             Predicate<Runnable> loader) {
         long startNanos = clock.getNowNanos();
         long fromTime = command.getFromTime();
-        PageWriter writer =
-                new PageWriter(customers, fromTime, command.getMinEndTime(), window, maxPageBytes, command.hasBackup());
+        PageWriter writer = new PageWriter(customers, command, window, maxPageBytes);
         List<Digest> recent = fromTime == 0
                 ? null
                 : recentChanges.findDigests(

@@ -299,6 +299,7 @@ public final class RecoveryCoordinator {
                 .addAllRecoveryIds(incarnations.getCurrentIdentity().recoveryIds())
                 .addAllOrderedRecoveryIds(incarnations.getOrderedIdentity().recoveryIds())
                 .setSeedTime(incarnations.getSeedTime())
+                .setSeedChecksum(incarnations.getSeedChecksum())
                 .setStarted(erasures != null)
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())

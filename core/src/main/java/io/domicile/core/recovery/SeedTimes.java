@@ -2,6 +2,7 @@ package io.domicile.core.recovery;
 
 import io.domicile.core.recovery.RecoveryProcedure.Report;
 import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.wire.RecoveryStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,21 +21,28 @@ final class SeedTimes {
                 .filter(Report::hasState)
                 .map(Report::getRecovery)
                 .anyMatch(status -> status.getSeedTime() != 0 && status.getOrderedRecoveryIdsCount() == 0);
-        Map<Long, Set<String>> nodesByTime = reports.stream()
+        Map<String, Set<String>> nodesByOrigin = reports.stream()
                 .filter(report -> report.hasState() && report.getRecovery().hasSeedTime())
                 .collect(Collectors.groupingBy(
-                        report -> report.getRecovery().getSeedTime(),
+                        report -> describeOrigin(report.getRecovery()),
                         TreeMap::new,
                         Collectors.mapping(Report::nodeName, Collectors.toCollection(TreeSet::new))));
-        if (hasUnorderedSeed && nodesByTime.size() > 1) {
-            throw new RecoveryProcedure.BlockedException(nodesByTime.entrySet().stream()
-                            .map(entry -> entry.getValue()
-                                    + (entry.getKey() == 0
-                                            ? " have data that is no seed"
-                                            : " have a seed of " + HybridTimes.formatTime(entry.getKey())))
+        if (hasUnorderedSeed && nodesByOrigin.size() > 1) {
+            throw new RecoveryProcedure.BlockedException(nodesByOrigin.entrySet().stream()
+                            .map(entry -> entry.getValue() + " have " + entry.getKey())
                             .collect(Collectors.joining(", and "))
                     + "; together they would have only parts of transactions, so give all but one of these groups"
-                    + " empty data directories, and seed those with the same --at");
+                    + " empty data directories, and seed those with the same --at and --agent");
         }
+    }
+
+    private static String describeOrigin(RecoveryStatus status) {
+        if (status.getSeedTime() == 0) {
+            return "data that is no seed";
+        }
+        return "a seed of " + HybridTimes.formatTime(status.getSeedTime())
+                + (status.getSeedChecksum() == 0
+                        ? ""
+                        : " with quarantines of checksum " + Long.toHexString(status.getSeedChecksum()));
     }
 }

@@ -43,6 +43,11 @@ public record Floors(long version, long epoch, int attempt) {
         return (int) (version / VERSIONS_PER_INCARNATION);
     }
 
+    /** Returns whether {@code version} is that of a customer who has had no write. A creation after a recovery has a higher one. */
+    public static boolean isInitialVersion(long version) {
+        return version == 0;
+    }
+
     /** Returns whether a recovery has raised the version between the two values. */
     public static boolean spansRecovery(long version, long laterVersion) {
         return getIncarnation(version) != getIncarnation(laterVersion);

@@ -57,6 +57,11 @@ public final class Incarnations {
         return state.getSeedTime();
     }
 
+    /** Identifies the customers whom the seed of {@link #getSeedTime} has quarantined. */
+    public long getSeedChecksum() {
+        return state.getSeedChecksum();
+    }
+
     /** Returns the highest incarnation that any jurisdiction is known to have started. */
     public int getHighest() {
         return Math.max(state.getHighest(), state.getCurrent());
@@ -109,6 +114,7 @@ public final class Incarnations {
         IncarnationState.Builder next = state.toBuilder()
                 .setCurrent(incarnation)
                 .clearSeedTime()
+                .clearSeedChecksum()
                 .clearRecoveryIds()
                 .addAllRecoveryIds(startingRecoveryIds)
                 .clearPlans()

@@ -15,7 +15,7 @@ public final class TransactionKeys {
     static final ByteString DECISION_PREFIX = createPrefix('d');
 
     /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps no link. */
-    static final ByteString LINK_PREFIX = createPrefix('g');
+    public static final ByteString LINK_PREFIX = createPrefix('g');
 
     private static final int PREFIX_BYTES = 2;
 
@@ -38,13 +38,13 @@ public final class TransactionKeys {
     }
 
     /** The decision times of one customer's transactions increase, because it takes part in one at a time. */
-    static Slice encodeLinkKey(long decisionTime) {
+    public static Slice encodeLinkKey(long decisionTime) {
         ByteBuffer key = ByteBuffer.allocate(PREFIX_BYTES + Long.BYTES);
         LINK_PREFIX.copyTo(key);
         return new Slice().wrap(key.putLong(decisionTime).array());
     }
 
-    static long decodeLinkKey(Slice key) {
+    public static long decodeLinkKey(Slice key) {
         return skipPrefix(key).getLong();
     }
 

@@ -92,19 +92,21 @@ class LostHistoryIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The preview only counts the undone writes", withExceptions = KnownBugException.class)
     void restoreOfOnePartyNamesTheOther() throws IOException {
         List.of("eu:payer", "eu:payee").forEach(steps::openAccount);
-        String payerDigest = steps.computeDigest("eu:payer").toString();
         String time = steps.createRestorePoint();
         steps.sendTransfer("eu:payer", "eu:payee");
         steps.createRestorePoint();
 
         CommandResult restore = steps.tryCommand("backup restore eu:payee --yes --at=" + time);
 
-        if (steps.isHalfTransferServed("eu:payer", "eu", "eu:payee")) {
-            checkPromise(() -> assertThat(restore.stdout() + restore.stderr()).containsAnyOf("eu:payer", payerDigest));
-        }
+        assertThat(restore.stderr()).contains("condition_failed", "with eu:payer", "nothing was changed");
+        assertThat(steps.isHalfTransferServed("eu:payer", "eu", "eu:payee")).isFalse();
+        assertThat(steps.runCommand("backup restore eu:payee --yes --accept-partial-transactions --at=" + time))
+                .contains("with eu:payer");
+        steps.runCommand("backup restore eu:payer --yes --at=" + time);
+        assertThat(List.of("eu:payer", "eu:payee"))
+                .allSatisfy(id -> assertThat(steps.findBalance("eu", id)).contains(RecoverySteps.INITIAL_BALANCE));
     }
 
     /** This is also the only way to keep the records of a customer who is quarantined as {@code ambiguous_erasure}. */

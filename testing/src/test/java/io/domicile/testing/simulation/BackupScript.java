@@ -7,6 +7,12 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.ChangePage;
+import io.domicile.protocol.wire.Operation;
+import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.StoredRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -37,14 +43,18 @@ final class BackupScript {
         run(1, DEFAULT_FEED_RETENTION_SECONDS, steps);
     }
 
-    /** Runs {@code steps} once the agent of {@code eu} has the payer and the payee. */
     static void run(int nodesPerRegion, int feedRetentionSeconds, Consumer<BackupScript> steps) {
+        run(nodesPerRegion, feedRetentionSeconds, 2, steps);
+    }
+
+    /** Runs {@code steps} once the agent of {@code eu} has the payee and the neighbors, of whom the last is the payer. */
+    static void run(int nodesPerRegion, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
                 FeedConsumer.enableFeeds(
                         ScaleSimulation.createTopology(nodesPerRegion, FaultScript.PARTITION_COUNT),
                         feedRetentionSeconds),
                 RETENTION_SECONDS);
-        TransferScript.runWithoutPayee(topology, ShardSettings.DEFAULT, transfers -> {
+        TransferScript.runWithNeighbors(topology, neighborCount, ShardSettings.DEFAULT, transfers -> {
             BackupScript backups = new BackupScript(transfers);
             backups.agents.forEach(SimulatedBackupAgent::start);
             transfers.script.initializeCustomer();
@@ -79,6 +89,32 @@ final class BackupScript {
                 .filter(_ -> copy.getMatch() == BackupMatch.BACKUP_MATCH_EXACT)
                 .map(record -> record.getValue().toStringUtf8())
                 .toList();
+    }
+
+    /** Makes the feed of {@code eu} look like that of release 0.4.0. */
+    void omitLinks() {
+        getAgent(EU).pageEditor = page -> {
+            ChangePage.Builder edited = page.toBuilder().clearHasEveryChange();
+            edited.getEventsBuilderList().forEach(event -> event.clearLinks().clearLinksAfterTime());
+            return edited.build();
+        };
+    }
+
+    /** Returns the only record of {@code customer}, a resident of {@code eu}, to its value at {@code time}. */
+    void restoreCustomer(Customer customer, long time) {
+        BackupCustomer copy = getAgent(EU).readCustomer(customer.digest(), time);
+        List<StoredRecord> records = BackupChecker.listUserRecords(copy);
+        Operation.Builder operation = TransferScript.createRead(customer).getTransaction().getOperations(0).toBuilder()
+                .setType(records.isEmpty() ? OperationType.OPERATION_TYPE_DELETE : OperationType.OPERATION_TYPE_PUT);
+        records.forEach(record -> operation.setValue(record.getValue()));
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder()
+                .setCustomerId(customer.id())
+                .setExpectedVersion(transfers.getHeader(customer).getVersion())
+                .setRestoredVersion(copy.getVersion())
+                .addOperations(operation);
+        assertThat(script.await(script.startUnrecordedCall(
+                        customer.createRequest().setRestoreRecords(restore).build())))
+                .matches(Response::hasPlacement);
     }
 
     /** Stops all nodes and gives them empty disks. Returns the action to run once the jurisdiction has recovered. */

@@ -6,9 +6,14 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LegalHold;
@@ -44,30 +49,125 @@ class SeedConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The payee has its state after the purge, and the payer an earlier one",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferOfPurgedCustomer() {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
             long time = backups.waitForRestorePoint(EU);
             payAndRequireSuccess(transfers);
-            Request.Builder purge = TransferScript.createMove(transfers.payee, "eu");
-            purge.getStartMoveBuilder().setPurge(true);
-            String moveId = transfers.call(EU, transfers.payee, purge).getMove().getMoveId();
-            backups.script.waitForMoveReport(EU, MoveId.parse(moveId).attempt(), MoveState.MOVE_STATE_DONE);
-            backups.waitForRestorePoint(EU);
+            purgePayee(backups);
 
             backups.restoreJurisdiction(EU, time);
 
             checkTotal(transfers, EU);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    /** The snapshot's links seem to start just before the purge, as a day later. The writes that the purge has kept prove the rest. */
+    @Test
+    void servesPurgedCustomerWithoutTransferBeforeItsSnapshot() {
+        BackupScript.run(backups -> {
+            payAndRequireSuccess(backups.transfers);
+            long time = backups.waitForRestorePoint(EU);
+            backups.script.write(EU, "key", "is no part");
+            long linksAfterTime = backups.waitForRestorePoint(EU);
+            backups.getAgent(EU).pageEditor = page -> {
+                ChangePage.Builder edited = page.toBuilder();
+                edited.getEventsBuilderList().stream()
+                        .filter(ChangeEvent.Builder::hasLinksAfterTime)
+                        .forEach(event -> event.clearLinks().setLinksAfterTime(linksAfterTime));
+                return edited.build();
+            };
+            purgePayee(backups);
+            payAndRequireSuccess(backups.transfers);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            assertThat(backups.transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    @Test
+    void servesCustomersWhoHaveLeftAndArrivedWithoutLaterTransfer() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            payAndRequireSuccess(backups.transfers);
+            long time = backups.waitForRestorePoint(EU);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            assertThat(backups.transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    @Test
+    void quarantinesPayerOfErasedCustomerInBackupWithoutLinks() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            backups.omitLinks();
+            long time = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(transfers);
+            long laterTime = backups.waitForRestorePoint(EU);
+            assertThat(auditSeed(backups, time)).isEmpty();
+
+            transfers.call(EU, transfers.payee, TransferScript.createMove(transfers.payee, ""));
+            backups.waitForRestorePoint(EU);
+
+            assertThat(auditSeed(backups, time))
+                    .extracting(SeedAudit.Finding::digest)
+                    .containsExactly(transfers.payer.digest().toString());
+            assertThat(auditSeed(backups, laterTime)).isEmpty();
         });
     }
 
     @Test
     @ExpectedToFail(
-            value = "The payee keeps its credit abroad, and the payer's debit is undone",
+            value = "The erasure removes the only link, and the agent has not read the payer's",
             withExceptions = KnownBugException.class)
+    void quarantinesPayerOfCustomerWhoWasErasedAfterRestorePoint() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long time = backups.waitForRestorePoint(EU);
+            backups.getAgent(EU).holdsPagesWithEvents = true;
+            payAndRequireSuccess(transfers);
+            Response erasure = transfers.call(EU, transfers.payee, TransferScript.createMove(transfers.payee, ""));
+            backups.script.waitForMoveReport(
+                    EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            backups.getAgent(EU).stop(false);
+
+            backups.restoreJurisdiction(EU, time);
+
+            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
+            checkPromise(() -> assertThat(balance).isEmpty());
+        });
+    }
+
+    @Test
+    void keepsHistoryOfQuarantinedCustomer() {
+        BackupScript.run(backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            long laterTime = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, time);
+            backups.waitForRestorePoint(EU);
+
+            BackupCustomer copy = backups.getAgent(EU).readCustomer(backups.transfers.payer.digest(), laterTime);
+
+            assertThat(copy.getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_EXACT);
+            assertThat(BackupChecker.listUserRecords(copy))
+                    .extracting(record -> record.getValue().toStringUtf8())
+                    .containsExactly("90");
+        });
+    }
+
+    @Test
     void servesNoHalfTransferOfDepartedCustomer() {
         BackupScript.run(backups -> {
             long time = backups.waitForRestorePoint(EU);
@@ -83,9 +183,6 @@ class SeedConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The payee's first copied state has the credit, and the payer's debit is undone",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferToArrivedCustomer() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -108,9 +205,6 @@ class SeedConsistencyTest {
 
     /** The payee's first change expires from the feed while the agent is down. The payer has no such change. */
     @Test
-    @ExpectedToFail(
-            value = "The payee has a state from before or after its gap, and the payer an exact one",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferBesideGap() {
         BackupScript.run(1, SHORT_FEED_RETENTION_SECONDS, backups -> {
             long expiryMillis = 2_000L * SHORT_FEED_RETENTION_SECONDS;
@@ -259,6 +353,25 @@ class SeedConsistencyTest {
         });
     }
 
+    private static void purgePayee(BackupScript backups) {
+        Request.Builder purge = TransferScript.createMove(backups.transfers.payee, "eu");
+        purge.getStartMoveBuilder().setPurge(true);
+        String moveId = backups.transfers
+                .call(EU, backups.transfers.payee, purge)
+                .getMove()
+                .getMoveId();
+        backups.script.waitForMoveReport(EU, MoveId.parse(moveId).attempt(), MoveState.MOVE_STATE_DONE);
+        backups.waitForRestorePoint(EU);
+    }
+
+    private static List<SeedAudit.Finding> auditSeed(BackupScript backups, long time) {
+        return SeedAudit.auditBackup(
+                        backups.script.cluster.maps.getTopology(),
+                        backups.getAgent(EU).createPageSource(),
+                        time)
+                .listFindings();
+    }
+
     private static LegalHold createHold(String name) {
         return LegalHold.newBuilder().setName(name).build();
     }
@@ -273,9 +386,8 @@ class SeedConsistencyTest {
     }
 
     private static void checkTotal(TransferScript transfers, int payeeJurisdiction) {
-        Optional<Long> total = transfers.findTotal(payeeJurisdiction);
-        checkPromise(() -> assertThat(total)
+        assertThat(transfers.findTotal(payeeJurisdiction))
                 .as("sum of the served balances")
-                .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+                .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
     }
 }

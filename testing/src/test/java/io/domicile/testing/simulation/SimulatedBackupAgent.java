@@ -10,6 +10,7 @@ import io.domicile.core.backup.AgentSettings;
 import io.domicile.core.backup.BackupShard;
 import io.domicile.core.backup.ClusterAccess;
 import io.domicile.core.backup.RestorePoints;
+import io.domicile.core.backup.ShardSeeder;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
@@ -114,6 +115,11 @@ final class SimulatedBackupAgent {
     BackupShard getShard(Digest digest) {
         Topology topology = cluster.scenario.topology();
         return shards.get(topology.getShard(topology.getPartition(digest)));
+    }
+
+    ShardSeeder.PageSource createPageSource() {
+        return query -> () -> getShard(new Digest(query.getDigestHigh(), query.getDigestLow()))
+                .readPage(query);
     }
 
     /** Returns the report of the running process. */

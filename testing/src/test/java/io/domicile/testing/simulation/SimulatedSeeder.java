@@ -1,7 +1,7 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.backup.ShardSeeder;
-import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.Scheduler;
@@ -28,6 +28,8 @@ final class SimulatedSeeder {
                 LogSettings.SIMULATION,
                 topology.shardCount(),
                 CommitCycle.SINGLE_COMMITS);
+        ShardSeeder.PageSource backup = agent.createPageSource();
+        SeedAudit audit = SeedAudit.auditBackup(topology, backup, time);
         List<ShardSeeder> seeders = new ArrayList<>();
         for (int index = 0; index < topology.shardCount(); index++) {
             Disk storeDisk = node.openDirectory(SimulatedShard.getStoreDirectory(index), Runnable::run);
@@ -35,12 +37,11 @@ final class SimulatedSeeder {
                     topology,
                     node.nodeId,
                     index,
-                    time,
+                    audit,
                     CHECKPOINT_BYTES,
                     log.openStream(index, Runnable::run, Scheduler.createUnpaced()),
                     SegmentStore.open(storeDisk, script.cluster.storeSettings),
-                    query -> () -> agent.getShard(new Digest(query.getDigestHigh(), query.getDigestLow()))
-                            .readPage(query)));
+                    backup));
         }
         for (int millis = 0; millis < maxMillis && !seeders.isEmpty(); millis++) {
             seeders.removeIf(seeder -> seeder.runStep() == ShardSeeder.Progress.FINISHED);

@@ -1,0 +1,71 @@
+package io.domicile.cli.transfer;
+
+import io.domicile.client.CustomerChanges;
+import io.domicile.client.DomicileClient;
+import io.domicile.core.backup.RestoreAudit;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.wire.BackupCustomer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the transactions across customers that a restore of {@code customerIds} would leave partial. Thread-safe. */
+final class PartialRestoreCheck {
+    private final BackupReader reader;
+    private final Set<String> customerIds;
+    private final Consumer<String> progress;
+    private final Map<String, RestoreAudit> auditsByJurisdiction = new ConcurrentHashMap<>();
+    private final AtomicBoolean hasWarned = new AtomicBoolean();
+
+    PartialRestoreCheck(BackupReader reader, Set<String> customerIds, Consumer<String> progress) {
+        this.reader = reader;
+        this.customerIds = customerIds;
+        this.progress = progress;
+    }
+
+    /** Evaluates the writes that the backup has. {@code state} is the first part of the restored state. */
+    RestoreAudit.Result auditCustomer(DomicileClient client, BackupCustomer state) {
+        RestoreAudit.Result result = auditsByJurisdiction
+                .computeIfAbsent(client.getJurisdiction(), _ -> reader.createAudit(client, computeDigests(client)))
+                .auditCustomer(state);
+        if (result.checkedVersion().isEmpty() && !hasWarned.getAndSet(true)) {
+            progress.accept(
+                    "warning: the backup agent runs release 0.4.0, so transactions across customers are not checked");
+        }
+        return result;
+    }
+
+    /** Adds the transactions that the backup lacks so far. {@code version} is the present one, or null if the customer is refused. */
+    static List<String> listTransactions(
+            DomicileClient client, String customerId, RestoreAudit.Result audit, @Nullable Long version) {
+        List<String> transactions = new ArrayList<>(audit.transactions());
+        long checkedVersion = audit.checkedVersion().orElse(Long.MAX_VALUE);
+        while (version != null && checkedVersion < version && transactions.isEmpty()) {
+            long afterVersion = checkedVersion;
+            CustomerChanges page =
+                    Retries.sendRequest(() -> client.asBlocking().readCustomerChanges(customerId, afterVersion));
+            if (page.hasGap()) {
+                transactions.add("any transaction after version " + afterVersion + ", which the backup lacks so far");
+            }
+            page.changes().stream()
+                    .filter(change -> change.version() <= version)
+                    .flatMap(change -> change.transaction().stream())
+                    .limit(1)
+                    .forEach(transaction -> transactions.add("the transaction of "
+                            + HybridTimes.formatTime(transaction.decisionTime()) + ", which the backup lacks so far"));
+            checkedVersion = page.hasMore() ? page.version() : version;
+        }
+        return transactions;
+    }
+
+    private Set<Digest> computeDigests(DomicileClient client) {
+        return customerIds.stream().map(client::computeDigest).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,109 @@
+package io.domicile.core.backup;
+
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupPart;
+import io.domicile.protocol.wire.PartPresence;
+import io.domicile.protocol.wire.PartQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * Finds the transactions across customers that a restore would leave partial: it undoes or brings back a customer's part, and another
+ * customer is neither restored too nor known to be in that state already.
+ */
+public final class RestoreAudit {
+    /** Each finding takes a request. */
+    public static final int MAX_FINDING_COUNT = 10;
+
+    /**
+     * The result for one customer.
+     *
+     * @param transactions noun phrases, for at most {@link #MAX_FINDING_COUNT} transactions
+     * @param checkedVersion the backup lacks the customer's writes after it; empty if the agent is of release 0.4.0, and nothing is checked
+     */
+    public record Result(List<String> transactions, OptionalLong checkedVersion) {}
+
+    private final PartLister lister;
+    private final Set<Digest> restoredDigests;
+
+    public RestoreAudit(ShardSeeder.PageSource backup, long time, Set<Digest> restoredDigests) {
+        lister = new PartLister(backup, time);
+        this.restoredDigests = restoredDigests;
+    }
+
+    /** {@code state} is the first page of a customer's state at the restore's time. */
+    public Result auditCustomer(BackupCustomer state) {
+        PartQuery.Builder parts =
+                PartQuery.newBuilder().setEndTime(Long.MAX_VALUE).setOnlyChanged(true);
+        if (state.getPrecedesRecovery() || state.getPrecedesRestore()) {
+            // The nodes may lack earlier parts.
+            parts.setAfterTime(0);
+        }
+        Digest digest = PartLister.getDigest(state);
+        List<String> transactions = new ArrayList<>();
+        OptionalLong[] checkedVersion = {OptionalLong.empty()};
+        lister.visitCustomers(
+                List.of(lister.createQuery(digest, digest, parts)
+                        .setReplacesUnreadableCustomers(false)
+                        .build()),
+                (summary, page) -> {
+                    if (summary.hasListedVersion()) {
+                        checkedVersion[0] = OptionalLong.of(summary.getListedVersion());
+                    }
+                    for (BackupPart part : page.getPartsList()) {
+                        if (transactions.size() < MAX_FINDING_COUNT
+                                && (!part.hasAfterTime() || part.getDecisionTime() > state.getTime())) {
+                            checkPart(part, transactions);
+                        }
+                    }
+                });
+        return new Result(transactions, checkedVersion[0]);
+    }
+
+    private void checkPart(BackupPart part, List<String> transactions) {
+        List<String> names = new ArrayList<>();
+        for (Digest counterpart : Digest.joinHalves(part.getCounterpartDigestsList())) {
+            if (!restoredDigests.contains(counterpart)) {
+                BackupCustomer other = readCounterpart(counterpart, part.getDecisionTime());
+                if (!hasPresence(other, part)) {
+                    names.add(
+                            other.getRecordsCount() > 0
+                                    ? other.getRecords(0).getValue().toStringUtf8()
+                                    : "the customer with digest " + counterpart);
+                }
+            }
+        }
+        if (part.getIsUnknown() || !names.isEmpty()) {
+            transactions.add(PartLister.describePart(part, names));
+        }
+    }
+
+    /** Returns its pages as one, with its part of {@code decisionTime}, and with its id as the only record. */
+    private BackupCustomer readCounterpart(Digest digest, long decisionTime) {
+        BackupCustomer.Builder merged = BackupCustomer.newBuilder();
+        PartQuery.Builder parts =
+                PartQuery.newBuilder().setAfterTime(decisionTime - 1).setEndTime(decisionTime);
+        lister.visitCustomers(
+                List.of(lister.createQuery(digest, digest, parts)
+                        .setIncludesSystemRecords(true)
+                        .build()),
+                (_, page) -> (page.getFirst() ? merged.clear() : merged).mergeFrom(page));
+        return merged.build();
+    }
+
+    /** Returns whether {@code other} is as the restore leaves {@code part}. One without a part has only read, and stored no key. */
+    private static boolean hasPresence(BackupCustomer other, BackupPart part) {
+        PartPresence expected = part.getPresenceInState();
+        if (PartLister.findDepartureTime(other.getHeader()) >= part.getDecisionTime()) {
+            return expected == PartPresence.PART_PRESENCE_APPLIED;
+        }
+        return other.getMatch() != BackupMatch.BACKUP_MATCH_NONE
+                && other.getPartsList().stream()
+                        .allMatch(each -> expected != PartPresence.PART_PRESENCE_UNCERTAIN
+                                && each.getPresenceOnNodes() == expected);
+    }
+}

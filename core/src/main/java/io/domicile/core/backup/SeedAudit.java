@@ -1,0 +1,199 @@
+package io.domicile.core.backup;
+
+import io.domicile.core.partition.Customers;
+import io.domicile.core.runtime.Floors;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupPart;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.PartQuery;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the residents whom a seed must quarantine, so that the others are one cut with whole transactions. A state that is not of the
+ * seed's time must have the same parts as that cut, and no resident may lack its part of a transaction with a customer who has left.
+ * It reads all partitions, because the customers of a transaction can be on different nodes.
+ */
+public final class SeedAudit {
+    /**
+     * One reason for the quarantine of a customer.
+     *
+     * @param transaction a noun phrase
+     */
+    public record Finding(String digest, String transaction) {}
+
+    /** The state of a resident that the backup has in place of that at the seed's time. */
+    private record InexactState(Digest digest, int incarnation, long time) {}
+
+    private final Topology topology;
+    private final PartLister lister;
+    private final long time;
+    private final Map<Digest, BackupPart> partsByDigest = new TreeMap<>();
+    private final Set<Digest> unreadableDigests = new HashSet<>();
+    private final Set<Digest> departedDigests = new HashSet<>();
+    private final List<InexactState> inexactStates = new ArrayList<>();
+    private final Set<Integer> exactIncarnations = new HashSet<>();
+
+    /** No customer of {@link #departedDigests} has resided here after it. */
+    private long lastAbsenceTime;
+
+    /** Unlike that time, it ignores the headers that show no departure, such as those of inbound moves. */
+    private long lastDepartureTime;
+
+    private SeedAudit(Topology topology, ShardSeeder.PageSource backup, long time) {
+        this.topology = topology;
+        this.time = time;
+        lister = new PartLister(backup, time);
+    }
+
+    /** Evaluates a seed of {@code time}. */
+    public static SeedAudit auditBackup(Topology topology, ShardSeeder.PageSource backup, long time) {
+        SeedAudit audit = new SeedAudit(topology, backup, time);
+        audit.visitPartitions(0, audit::checkState);
+        if (!audit.departedDigests.isEmpty()) {
+            audit.visitPartitions(audit.lastAbsenceTime, audit::checkDepartures);
+        }
+        audit.checkIncarnations();
+        return audit;
+    }
+
+    public long getTime() {
+        return time;
+    }
+
+    /** Has one finding per customer, in digest order. */
+    public List<Finding> listFindings() {
+        return partsByDigest.entrySet().stream()
+                .map(entry -> new Finding(
+                        entry.getKey().toString(),
+                        PartLister.describePart(
+                                entry.getValue(),
+                                Digest.joinHalves(entry.getValue().getCounterpartDigestsList()).stream()
+                                        .map(Digest::toString)
+                                        .toList())))
+                .toList();
+    }
+
+    boolean needsQuarantine(Digest digest) {
+        return partsByDigest.containsKey(digest) || unreadableDigests.contains(digest);
+    }
+
+    /** Digests are hashes, so their sum identifies the set of findings. */
+    long computeChecksum() {
+        return partsByDigest.keySet().stream().mapToLong(Digest::low).sum();
+    }
+
+    private void visitPartitions(long endTime, PartLister.Visitor visitor) {
+        lister.visitCustomers(
+                IntStream.range(0, topology.partitionCount())
+                        .mapToObj(partition -> lister.createQuery(
+                                        topology.getFirstDigest(partition),
+                                        topology.getLastDigest(partition),
+                                        PartQuery.newBuilder().setEndTime(endTime))
+                                .build())
+                        .toList(),
+                visitor);
+    }
+
+    private void checkState(BackupCustomer summary, BackupCustomer page) {
+        if (page.getFirst()) {
+            noteDeparture(summary);
+        }
+        if (!isSeededWithRecords(summary)) {
+            return;
+        } else if (summary.getMatch() == BackupMatch.BACKUP_MATCH_EXACT) {
+            exactIncarnations.add(summary.getStateIncarnation());
+            return;
+        } else if (page.getFirst()) {
+            inexactStates.add(
+                    new InexactState(PartLister.getDigest(summary), summary.getStateIncarnation(), summary.getTime()));
+        }
+        boolean mayDiffer = summary.getMatch() == BackupMatch.BACKUP_MATCH_LATER
+                ? !Floors.isInitialVersion(summary.getVersion())
+                : hasLaterWrites(summary);
+        addFinding(summary, listParts(summary, page, mayDiffer, summary.getTime()), _ -> true);
+    }
+
+    private void noteDeparture(BackupCustomer summary) {
+        CustomerHeader header = summary.getHeader();
+        long departureTime = PartLister.findDepartureTime(header);
+        // A customer whose departure a recovery has lost is absent without such a move.
+        boolean isAway = !Customers.isResident(header) && !header.getPlacement().getLost();
+        long absenceTime = departureTime <= time && isAway ? header.getCommitTime() : departureTime;
+        if (absenceTime > time) {
+            departedDigests.add(PartLister.getDigest(summary));
+            lastAbsenceTime = Math.max(lastAbsenceTime, absenceTime);
+            lastDepartureTime = Math.max(lastDepartureTime, departureTime);
+        }
+    }
+
+    private void checkDepartures(BackupCustomer summary, BackupCustomer page) {
+        if (isSeededWithRecords(summary)) {
+            addFinding(
+                    summary,
+                    listParts(summary, page, hasLaterWrites(summary), lastAbsenceTime),
+                    part -> part.getIsUnknown()
+                            ? (part.hasAfterTime() ? part.getAfterTime() : part.getDecisionTime()) < lastDepartureTime
+                            : Digest.joinHalves(part.getCounterpartDigestsList()).stream()
+                                    .anyMatch(departedDigests::contains));
+        }
+    }
+
+    /** A recovery between two states may have lost any earlier part. */
+    private void checkIncarnations() {
+        List<BackupQuery> queries = inexactStates.stream()
+                .filter(state -> !exactIncarnations.isEmpty() && !exactIncarnations.contains(state.incarnation))
+                .map(state -> lister.createQuery(
+                                state.digest,
+                                state.digest,
+                                PartQuery.newBuilder().setAfterTime(0).setEndTime(state.time))
+                        .build())
+                .toList();
+        lister.visitCustomers(queries, (summary, page) -> addFinding(summary, page.getPartsList(), _ -> true));
+    }
+
+    /** An agent of release 0.4.0 lists no parts, so all between the seed's time and {@code otherTime} are unknown if it {@code mayHaveParts}. */
+    private List<BackupPart> listParts(
+            BackupCustomer summary, BackupCustomer page, boolean mayHaveParts, long otherTime) {
+        return summary.hasListedVersion() || !mayHaveParts
+                ? page.getPartsList()
+                : List.of(BackupPart.newBuilder()
+                        .setIsUnknown(true)
+                        .setAfterTime(Math.min(time, otherTime))
+                        .setDecisionTime(Math.max(time, otherTime))
+                        .build());
+    }
+
+    private void addFinding(BackupCustomer summary, List<BackupPart> parts, Predicate<BackupPart> filter) {
+        parts.stream()
+                .filter(filter)
+                .findFirst()
+                .ifPresent(part -> partsByDigest.putIfAbsent(PartLister.getDigest(summary), part));
+    }
+
+    /** Notes a resident without a readable history, because the seed's own read need not reach the damage. */
+    private boolean isSeededWithRecords(BackupCustomer summary) {
+        if (!Customers.isResident(summary.getHeader())
+                || summary.getIncarnation() < summary.getPartitionIncarnation()) {
+            return false;
+        } else if (summary.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
+            unreadableDigests.add(PartLister.getDigest(summary));
+            return false;
+        }
+        return true;
+    }
+
+    private static boolean hasLaterWrites(BackupCustomer summary) {
+        return summary.getVersion() != summary.getHeader().getVersion();
+    }
+}
