@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On a slow link that never stalls, the client sends no contents after the residence window of a departed customer. */
 @Timeout(180)
@@ -33,26 +32,13 @@ class QueuedContentsTest {
     /** On a busy machine, the client can take the node for dead and discard its queue. */
     private static final int ROUND_COUNT = 3;
 
-    /** Like the class of module {@code testing}, which has no scripted nodes. */
-    private static final class KnownBugException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        KnownBugException(String symptom) {
-            super(symptom);
-        }
-    }
-
     @Test
-    @ExpectedToFail(
-            value = "Residence is checked before the queues of the connection and the socket",
-            withExceptions = KnownBugException.class)
     void sendsNoQueuedValueAfterResidenceWindow(@TempDir Path directory) throws Exception {
         for (int round = 0; round < ROUND_COUNT; round++) {
             try (LoopbackCluster cluster = new LoopbackCluster(directory)) {
-                long lateBytes = countLateBytes(cluster);
-                if (lateBytes > MAX_LATE_BYTES) {
-                    throw new KnownBugException(lateBytes + " bytes of values have arrived after the residence window");
-                }
+                assertThat(countLateBytes(cluster))
+                        .as("bytes of values after the residence window")
+                        .isLessThanOrEqualTo(MAX_LATE_BYTES);
             }
         }
     }

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.function.BooleanSupplier;
@@ -37,6 +38,10 @@ public final class Connection {
 
     private static final int MAX_QUEUED_FRAGMENT_BYTES = 12 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
+    private static final WriteBufferWaterMark GUARDED_WATER_MARK = new WriteBufferWaterMark(1, 32 << 10);
+
+    /** Bytes that wait in the kernel are beyond the guard, and delay the small frames that follow them. */
+    private static final long MAX_GUARDED_SOCKET_BYTES = 16 << 10;
 
     private final Channel channel;
     private final Identity peer;
@@ -80,9 +85,15 @@ public final class Connection {
         return hello;
     }
 
-    /** Writes each later fragment only while {@code guard} is true, and after the socket has taken all earlier bytes. */
+    /**
+     * Writes each later fragment only while {@code guard} is true, and after the socket has taken all earlier bytes. Until then, the
+     * connection is also not {@linkplain #isWritable writable}, so that other frames wait with the caller, who can still withdraw them.
+     */
     public void setFragmentGuard(BooleanSupplier guard) {
         fragments.setGuard(guard);
+        channel.config()
+                .setWriteBufferWaterMark(GUARDED_WATER_MARK)
+                .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_GUARDED_SOCKET_BYTES);
     }
 
     /**

@@ -2,7 +2,6 @@ package io.domicile.transport;
 
 import io.domicile.protocol.codec.Slice;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollChannelOption;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -11,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** Holds a connection's large frames, and writes them in fragments when its {@link FragmentScheduler} says so. */
 final class FragmentQueue {
     private static final long GUARD_POLL_MICROS = 500;
-
-    /** Fragments that wait in the kernel are beyond the guard, and delay the small frames that follow them. */
-    private static final long MAX_GUARDED_SOCKET_BYTES = Frames.FRAGMENT_BYTES;
 
     /** The two slices hold what has not been written yet. */
     private record QueuedFrame(int byteCount, Slice prefix, Slice body) {}
@@ -56,9 +52,6 @@ final class FragmentQueue {
     void addFrame(Slice prefix, Slice body) {
         int byteCount = prefix.getLength() + body.getLength();
         Frames.checkLength(byteCount);
-        if (guard != null) {
-            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_GUARDED_SOCKET_BYTES);
-        }
         frames.add(new QueuedFrame(byteCount, prefix, body));
         queuedBytes += body.getLength();
         requestTurn();
