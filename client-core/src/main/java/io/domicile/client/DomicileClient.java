@@ -588,6 +588,17 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 
+    CompletableFuture<Boolean> probeResidence(String customerId) {
+        return sender.sendRequest(
+                () -> encoder.encodeCommand(
+                        customerId,
+                        Request.newBuilder()
+                                .setProbe(Empty.getDefaultInstance())
+                                .setAcceptsLeaseDenial(true),
+                        new RequestOptions.Values(Contents.EMPTY, false)),
+                (response, trace) -> true);
+    }
+
     CompletableFuture<Response> sendRequest(Request request) {
         return sender.sendRequest(
                 () -> new Slice().wrap(request.toByteArray()), (response, trace) -> response.toMessage());

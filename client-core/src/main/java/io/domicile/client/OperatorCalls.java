@@ -71,6 +71,11 @@ public final class OperatorCalls {
         return client.sendRequest(request);
     }
 
+    /** Succeeds if a replica confirms that the customer resides in the client's jurisdiction. It uses no cached confirmation. */
+    public static CompletableFuture<?> probeResidence(DomicileClient client, String customerId) {
+        return client.probeResidence(customerId);
+    }
+
     /** Like {@link BlockingClient#listCustomers}, but the nodes send no customer id. */
     public static CustomerPage listDigests(DomicileClient client, CustomerQuery query) {
         return client.asBlocking().listDigests(query);

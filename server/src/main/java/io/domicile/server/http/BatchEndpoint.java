@@ -19,6 +19,8 @@ import io.domicile.server.json.StrictJson;
 import io.domicile.server.json.TransactionJson;
 import io.domicile.server.json.TransactionResultJson;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,8 +51,11 @@ final class BatchEndpoint {
                     ErrorCode.TOO_LARGE, "the batch has " + callCount + " calls and parts; the limit is " + MAX_CALLS);
         }
         RequestOptions options = head.getOptions().withMaxReadBytes(MAX_READ_BYTES / Math.max(1, callCount));
-        List<CompletableFuture<OutcomeJson>> outcomes =
-                calls.stream().map(call -> runCall(role, call, options)).toList();
+        List<String> servedIds = Collections.synchronizedList(new ArrayList<>());
+        head.setDepartureWatch(new DepartureWatch(client, servedIds));
+        List<CompletableFuture<OutcomeJson>> outcomes = calls.stream()
+                .map(call -> runCall(role, call, options, servedIds))
+                .toList();
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> Responses.createJsonResponse(
                         OK,
@@ -59,32 +64,41 @@ final class BatchEndpoint {
     }
 
     /** The result never fails, because the other calls may have taken effect. */
-    private CompletableFuture<OutcomeJson> runCall(Role role, CallJson call, RequestOptions options) {
+    private CompletableFuture<OutcomeJson> runCall(
+            Role role, CallJson call, RequestOptions options, List<String> servedIds) {
         try {
-            return sendCall(role, call, addIdempotencyKey(options, call))
+            return sendCall(role, call, addIdempotencyKey(options, call), servedIds)
                     .exceptionally(error -> convertError(call, error));
         } catch (RuntimeException e) {
             return CompletableFuture.completedFuture(convertError(call, e));
         }
     }
 
-    private CompletableFuture<OutcomeJson> sendCall(Role role, CallJson call, RequestOptions options) {
+    /** Adds the customers whose records the outcome can have to {@code servedIds}. */
+    private CompletableFuture<OutcomeJson> sendCall(
+            Role role, CallJson call, RequestOptions options, List<String> servedIds) {
         String customerId = call.customer();
         if (customerId != null && call.operations() != null && call.scan() == null && call.parts() == null) {
             TransactionJson transaction = new TransactionJson(call.operations());
             return client.transact(customerId, Gateway.authorizeOperations(role, transaction), options)
-                    .thenApply(result -> new OutcomeJson(
-                            OK.code(), TransactionResultJson.of(transaction, result), null, null, null));
+                    .thenApply(result -> {
+                        servedIds.add(customerId);
+                        return new OutcomeJson(
+                                OK.code(), TransactionResultJson.of(transaction, result), null, null, null);
+                    });
         } else if (customerId != null && call.operations() == null && call.scan() != null && call.parts() == null) {
             ScanQuery query = call.scan().convertToQuery();
-            return client.scan(customerId, query, options)
-                    .thenApply(page ->
-                            new OutcomeJson(OK.code(), null, ScanPageJson.of(page, query.keysOnly()), null, null));
+            return client.scan(customerId, query, options).thenApply(page -> {
+                servedIds.add(customerId);
+                return new OutcomeJson(OK.code(), null, ScanPageJson.of(page, query.keysOnly()), null, null);
+            });
         } else if (customerId == null && call.operations() == null && call.scan() == null && call.parts() != null) {
             Gateway.requireWritePermission(role, "a transaction across customers");
             PartsJson parts = new PartsJson(call.parts());
-            return client.transactAcross(parts.convertToParts(), options)
-                    .thenApply(results -> new OutcomeJson(OK.code(), null, null, parts.convertResults(results), null));
+            return client.transactAcross(parts.convertToParts(), options).thenApply(results -> {
+                servedIds.addAll(parts.listCustomers(results));
+                return new OutcomeJson(OK.code(), null, null, parts.convertResults(results), null);
+            });
         }
         throw RequestHead.reportInvalid("a call needs customer and operations, customer and scan, or only parts");
     }

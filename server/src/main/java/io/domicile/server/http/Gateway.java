@@ -48,9 +48,11 @@ import io.domicile.server.pki.MoveJson;
 import io.domicile.transport.Identity;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +64,10 @@ import org.jspecify.annotations.Nullable;
 final class Gateway implements RequestExecutor {
     /** With {@link HttpApi#REQUEST_TIMEOUT}, it stays below 5 s. */
     private static final long AUDIT_TIMEOUT_MILLIS = 600;
+
+    /** The endpoints whose response can have records of the customer in their path. */
+    private static final Set<Endpoint> CUSTOMER_READS =
+            EnumSet.of(Endpoint.GET_RECORD, Endpoint.SCAN, Endpoint.TRANSACT, Endpoint.READ_CUSTOMER_CHANGES);
 
     private final DomicileClient client;
     private final byte[] clusterSecret;
@@ -104,6 +110,9 @@ final class Gateway implements RequestExecutor {
     @Override
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         String customerId = head.getCustomerId();
+        if (CUSTOMER_READS.contains(head.getEndpoint())) {
+            head.setDepartureWatch(new DepartureWatch(client, List.of(customerId)));
+        }
         return switch (head.getEndpoint()) {
             case LIST_CUSTOMERS ->
                 client.listCustomers(head.parseCustomerQuery())
@@ -241,7 +250,10 @@ final class Gateway implements RequestExecutor {
         int partReadBytes =
                 Math.ceilDiv(options.maxReadBytes(), Math.max(1, parts.parts().size()));
         return client.transactAcross(parts.convertToParts(), options.withMaxReadBytes(partReadBytes))
-                .thenApply(results -> createJsonResponse(OK, parts.convertResults(results)));
+                .thenApply(results -> {
+                    head.setDepartureWatch(new DepartureWatch(client, parts.listCustomers(results)));
+                    return createJsonResponse(OK, parts.convertResults(results));
+                });
     }
 
     private CompletableFuture<FullHttpResponse> rehomeCustomer(RequestHead head, byte[] body) {

@@ -322,7 +322,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (!exchange.keepAlive || !exchange.keepAliveByDefault) {
             response.headers().set("Connection", exchange.keepAlive ? "keep-alive" : "close");
         }
-        return new ResponseWriter(context, account).writeResponse(response);
+        ChannelFuture write = new ResponseWriter(context, account).writeResponse(response);
+        DepartureWatch watch = exchange.head == null ? null : exchange.head.getDepartureWatch();
+        if (watch != null && !write.isDone() && response.status().equals(HttpResponseStatus.OK)) {
+            watch.watchWrite(write);
+        }
+        return write;
     }
 
     private static void checkDecoderResult(HttpObject message) {

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routed and decoded request line and headers. Malformed input is a {@link DomicileException} that quotes none of it.
@@ -46,6 +47,7 @@ final class RequestHead {
     private final Map<String, List<String>> parameters;
     private RequestOptions options;
     private LongConsumer memoryReserver = _ -> {};
+    private volatile @Nullable DepartureWatch departureWatch;
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
     private final boolean serializesFiles;
@@ -98,6 +100,16 @@ final class RequestHead {
     /** Returns the record key, the move id or the name of the console's resource. */
     String getResourceName() {
         return resourceName;
+    }
+
+    /** Returns null unless the response has records of known customers. */
+    @Nullable
+    DepartureWatch getDepartureWatch() {
+        return departureWatch;
+    }
+
+    void setDepartureWatch(DepartureWatch watch) {
+        departureWatch = watch;
     }
 
     void setMaxReadBytes(int byteCount) {

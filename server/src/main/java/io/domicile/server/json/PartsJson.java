@@ -48,6 +48,14 @@ public record PartsJson(List<PartJson> parts) {
         return converted;
     }
 
+    /** Lists the customers who have one of {@code results}. A replay omits the others, who may have left. */
+    public List<String> listCustomers(PartResults results) {
+        return parts.stream()
+                .limit(results.parts().size())
+                .map(PartJson::customer)
+                .toList();
+    }
+
     public ResultsJson convertResults(PartResults results) {
         return new ResultsJson(
                 IntStream.range(0, results.parts().size())

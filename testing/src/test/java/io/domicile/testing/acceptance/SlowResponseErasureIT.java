@@ -2,7 +2,6 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import io.domicile.testing.harness.MarkerScanner;
 import java.io.File;
@@ -13,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure reaches the records in a response that an HTTP caller reads at 1 Mbit/s. */
 class SlowResponseErasureIT {
@@ -28,7 +26,6 @@ class SlowResponseErasureIT {
     private Path directory;
 
     @Test
-    @ExpectedToFail(value = "Nothing tells a gateway of a departure", withExceptions = KnownBugException.class)
     void heapHasNoValueAtDone() throws IOException {
         Curl curl = new Curl(CLUSTER, "eu-1", "admin");
         curl.createCustomer("eu:ada");
@@ -56,7 +53,9 @@ class SlowResponseErasureIT {
 
             CLUSTER.runUntilSuccess("customer erase eu:ada --wait");
 
-            KnownBugException.throwIf(hasValueInHeap(), "the gateway's heap has the value at done");
+            assertThat(hasValueInHeap())
+                    .as("the gateway's heap has the value at done")
+                    .isFalse();
         } finally {
             download.destroyForcibly();
         }
