@@ -8,6 +8,7 @@ public enum LogPriority {
     ERASURE(1),
     /** A write that a leader has admitted, or the end of an erasure or a move. It stops at the log's reserve. */
     ADMITTED_CHANGE(2),
+    /** Also a small change that releases a lock. */
     CATALOG_EDIT(3),
     /** Votes, starts and checkpoints. */
     CONTROL(4);

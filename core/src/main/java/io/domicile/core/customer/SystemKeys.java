@@ -34,6 +34,9 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
+    /** The value has the encoded mutations of a prepared part. Their expiry times are relative. */
+    public static final ByteString INTENT = ByteString.copyFrom(new byte[] {PREFIX, 't'});
+
     /** The value is an encoded {@code RestoreHistory}. */
     public static final ByteString RESTORES = ByteString.copyFrom(new byte[] {PREFIX, 'u'});
 

@@ -176,7 +176,7 @@ public final class ExpirySweeper {
             if (customer.isLockedForWrites()) {
                 // It runs after the release and before the next prepare, so a series of transactions cannot starve it.
                 return false;
-            } else if (!RecordExpirer.acceptsChange(customer) || !customer.admitsContents() || health.isBacklogged()) {
+            } else if (!RecordExpirer.acceptsChange(customer) || !customer.admitsErasure() || health.isBacklogged()) {
                 return finishTask();
             } else if (customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals()) {
                 return false;

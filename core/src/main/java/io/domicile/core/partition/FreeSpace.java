@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
@@ -11,6 +12,7 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.storage.LogPriority;
 import java.util.List;
@@ -100,9 +102,19 @@ final class FreeSpace implements DiskCapacity {
     @Override
     public boolean hasLogCapacityFor(LogEntry entry) {
         ChangeView change = PartitionEntry.from(entry).getChange();
-        boolean isForCatalog = PartitionEntry.from(entry).hasChange()
-                && Digest.isCatalog(change.getDigestHigh(), change.getDigestLow());
-        return health.hasLogSpaceFor(isForCatalog ? LogPriority.CATALOG_EDIT : LogPriority.ADMITTED_CHANGE);
+        return hasLogCapacity()
+                || (health.hasLogSpaceFor(LogPriority.CATALOG_EDIT)
+                        && PartitionEntry.from(entry).hasChange()
+                        && (Digest.isCatalog(change.getDigestHigh(), change.getDigestLow()) || releasesLock(change)));
+    }
+
+    private static boolean releasesLock(ChangeView change) {
+        for (RecordView mutation = change.readFirstMutation(); mutation != null; mutation = change.readNextMutation()) {
+            if (mutation.isDeleted() && mutation.getKey().toByteString().equals(SystemKeys.INTENT)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isNeededForCommit(Membership membership, Replica leader, Predicate<Peer> hasSpace) {

@@ -92,7 +92,7 @@ public final class CommandExecutor {
                 placements,
                 new PartExecutor(localShard, counters, incarnations),
                 responses);
-        controls = new ControlExecutor(counters, store, incarnations);
+        controls = new ControlExecutor(localShard, counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);
         audits = new AuditExecutor(store, incarnations);
     }

@@ -408,10 +408,14 @@ public final class RequestHandler {
             try {
                 // The client of a node passes on only the times that shards have sent it.
                 Response.Builder refusal = role == Role.NODE ? null : ClientTimes.checkTime(customer, request);
+                counters.count(Counter.CLIENT_TIMES_REFUSED, refusal == null ? 0 : 1);
+                if (refusal == null && role != Role.NODE && request.hasTransactionControl()) {
+                    refusal = ControlExecutor.checkClientStep(
+                            customer, request.toMessage().getTransactionControl());
+                }
                 if (refusal == null) {
                     return executor.execute(customer, request, responder);
                 }
-                counters.count(Counter.CLIENT_TIMES_REFUSED);
                 sendResponse(refusal);
             } catch (RuntimeException e) {
                 if (customer.hasEffect() || responses.getSentByteCount() != sentByteCount) {

@@ -9,7 +9,9 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.MutationCursor;
@@ -33,18 +35,24 @@ import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.protocol.wire.Work;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the steps of a transaction across customers that carry no contents. Each is idempotent, and is answered only
  * once the state that it saw is committed.
  */
 public final class ControlExecutor {
+    /** The commit of a larger intent does not use the log's reserve, which revocations need too. */
+    private static final int MAX_RESERVE_INTENT_BYTES = 2 << 10;
+
+    private final LocalShard localShard;
     private final Counters counters;
     private final RecordStore store;
     private final LinkReader links;
@@ -57,8 +65,9 @@ public final class ControlExecutor {
     private final ProtoWriter mutationWriter = new ProtoWriter();
     private final ProtoWriter changeWriter = new ProtoWriter();
 
-    public ControlExecutor(Counters counters, RecordStore store, Incarnations incarnations) {
+    public ControlExecutor(LocalShard localShard, Counters counters, RecordStore store, Incarnations incarnations) {
         links = new LinkReader(store, incarnations);
+        this.localShard = localShard;
         this.counters = counters;
         this.store = store;
 
@@ -74,6 +83,11 @@ public final class ControlExecutor {
                 ? control.getResolve().getDecisionTime() != 0
                         && hasIntent(work, control.getResolve().getId())
                 : !control.hasAwaitRelease() && work.getOpenDecisionCount() > 0;
+    }
+
+    /** Returns the refusal of a step from a caller other than a node, or null. Its inquiries could use up the log's reserve. */
+    public static Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
+        return control.hasInquire() && !customer.admitsErasure() ? createLogRefusal() : null;
     }
 
     /** Makes the reads of {@link #execute} as a trial. */
@@ -97,9 +111,9 @@ public final class ControlExecutor {
             return awaitRelease(customer, control.getAwaitRelease(), responder);
         } else if (control.hasListDecisions()) {
             return listDecisions(customer, control.getListDecisions(), responder);
-        } else if (!customer.admitsErasure() || customer.getLeader().isBlockedByStall()) {
-            // An erasure waits for these steps, so they get the same log space on a full disk.
-            responder.accept(createUnavailable("too few replicas can write to their logs"));
+        } else if (!customer.admitsChange(selectPriority(control))
+                || customer.getLeader().isBlockedByStall()) {
+            responder.accept(createLogRefusal());
             return true;
         }
         header.copyFrom(customer.getNextHeader());
@@ -115,6 +129,17 @@ public final class ControlExecutor {
             mutationWriter.clear();
             changeWriter.clear();
         }
+    }
+
+    /** An erasure waits for a forget. Even reads wait for the other steps, whose number the open intents bound. */
+    private LogPriority selectPriority(TransactionControl control) {
+        if (control.hasForget()) {
+            return LogPriority.ERASURE;
+        }
+        // A follower of release 0.4.0 would refuse a resolve in its reserve, which blocks the group's log.
+        return localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)
+                ? LogPriority.CATALOG_EDIT
+                : LogPriority.ADMITTED_CHANGE;
     }
 
     private static boolean awaitRelease(
@@ -164,6 +189,11 @@ public final class ControlExecutor {
         if (isCommitted
                 && Customers.isResident(customer.getPlacement())
                 && customer.readLatestRecord(intentKey, record)) {
+            if (record.getValue().getLength() > MAX_RESERVE_INTENT_BYTES
+                    && !customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
+                responder.accept(createLogRefusal());
+                return true;
+            }
             Works.raiseCommitTime(header, resolve.getDecisionTime());
             applyIntent(customer, work.getIntent(), resolve.getDecisionTime());
         } else {
@@ -353,6 +383,10 @@ public final class ControlExecutor {
 
     private static Response.Builder createResult(long decisionTime) {
         return Response.newBuilder().setControlResult(ControlResult.newBuilder().setDecisionTime(decisionTime));
+    }
+
+    private static Response.Builder createLogRefusal() {
+        return createUnavailable("too few replicas can write to their logs");
     }
 
     private static Response.Builder createUnavailable(String detail) {

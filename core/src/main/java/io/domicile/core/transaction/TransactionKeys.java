@@ -9,8 +9,7 @@ import java.nio.ByteBuffer;
 
 /** The {@link SystemKeys} of transactions across customers. */
 public final class TransactionKeys {
-    /** The value has the encoded mutations of the prepared part. Their expiry times are relative. */
-    public static final ByteString INTENT = createPrefix('t');
+    public static final ByteString INTENT = SystemKeys.INTENT;
 
     static final ByteString DECISION_PREFIX = createPrefix('d');
 

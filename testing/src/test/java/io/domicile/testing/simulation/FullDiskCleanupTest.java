@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,18 +8,15 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that frees a lock or space continues on full disks. */
 class FullDiskCleanupTest {
     private static final int OBSERVATION_MILLIS = 30_000;
 
     @Test
-    @ExpectedToFail(value = "A resolve is admitted only while erasures are", withExceptions = KnownBugException.class)
     void releasesLockOfDeadCoordinator() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             // The erasure of the last neighbor is refused.
@@ -34,14 +30,12 @@ class FullDiskCleanupTest {
 
             Response read = ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET));
 
-            KnownBugException.throwIf(
-                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
+            assertThat(read.getFailure().getDetail()).isEmpty();
             assertThat(read).matches(Response::hasTransaction);
         });
     }
 
     @Test
-    @ExpectedToFail(value = "The sweeper needs as much space as a put", withExceptions = KnownBugException.class)
     void deletesExpiredRecord() {
         FaultScript.run(script -> {
             ExpirySteps.putRecord(script, "token", "v".repeat(200_000), 10);
@@ -52,7 +46,7 @@ class FullDiskCleanupTest {
             script.runForMillis(OBSERVATION_MILLIS);
 
             long expiredCount = script.sumCounters(EU, "records_expired");
-            checkPromise(() -> assertThat(expiredCount).as("records_expired").isOne());
+            assertThat(expiredCount).as("records_expired").isOne();
         });
     }
 
