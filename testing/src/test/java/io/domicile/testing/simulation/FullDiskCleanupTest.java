@@ -1,5 +1,8 @@
 package io.domicile.testing.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.domicile.testing.KnownBugException;
+import java.util.function.Predicate;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,18 +22,21 @@ class FullDiskCleanupTest {
     @Test
     void releasesLockOfDeadCoordinator() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
-            // The erasure of the last neighbor is refused.
-            Customer payer = script.neighbors.getLast();
-            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
-            abandonPayment(script, payer);
-            FullDiskErasureTest.eraseCustomersOnFullDisks(script);
-            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
-            script.runForMillis(OBSERVATION_MILLIS);
-            assertThat(script.read(EU, "key")).isEqualTo("old");
-
-            Response read = ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET));
+            Response read = readPayerOnFullDisks(script, TransferScript.DECIDE, 0);
 
             assertThat(read.getFailure().getDetail()).isEmpty();
+            assertThat(read).matches(Response::hasTransaction);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "No log space is reserved for the commit of an intent", withExceptions = KnownBugException.class)
+    void releasesLockOfLargeCommittedPart() {
+        FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            Response read = readPayerOnFullDisks(script, TransferScript.RESOLVE, 4_000);
+
+            KnownBugException.throwIf(
+                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
             assertThat(read).matches(Response::hasTransaction);
         });
     }
@@ -50,8 +56,21 @@ class FullDiskCleanupTest {
         });
     }
 
-    /** The coordinator dies once the payer's part is prepared. Its call is not in the checked history. */
-    private static void abandonPayment(FaultScript script, Customer payer) {
+    private static Response readPayerOnFullDisks(FaultScript script, Predicate<Request> lastStep, int valueBytes) {
+            // The erasure of the last neighbor is refused.
+            Customer payer = script.neighbors.getLast();
+            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
+            abandonPayment(script, payer, lastStep, valueBytes);
+            FullDiskErasureTest.eraseCustomersOnFullDisks(script);
+            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
+            script.runForMillis(OBSERVATION_MILLIS);
+            assertThat(script.read(EU, "key")).isEqualTo("old");
+
+            return ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET, 0));
+    }
+
+    /** The coordinator dies before it sends {@code lastStep}. Its call is not in the checked history. */
+    private static void abandonPayment(FaultScript script, Customer payer, Predicate<Request> lastStep, int valueBytes) {
         Cluster cluster = script.cluster;
         AtomicBoolean isPrepared = new AtomicBoolean();
         SimulatedCoordinator coordinator = new SimulatedCoordinator(
@@ -60,7 +79,7 @@ class FullDiskCleanupTest {
                 cluster.listClients(EU).getLast().machine,
                 cluster.environment.createRandom("coordinator"),
                 (request, sender) -> {
-                    if (TransferScript.DECIDE.test(request)) {
+                    if (lastStep.test(request)) {
                         isPrepared.set(true);
                     } else {
                         sender.run();
@@ -70,16 +89,16 @@ class FullDiskCleanupTest {
         coordinator.transactAcross(
                 parties,
                 parties.stream()
-                        .map(party -> createRequest(party, OperationType.OPERATION_TYPE_PUT))
+                        .map(party -> createRequest(party, OperationType.OPERATION_TYPE_PUT, valueBytes))
                         .toList(),
                 _ -> {});
         script.waitUntil(isPrepared::get);
         coordinator.kill();
     }
 
-    private static Request createRequest(Customer customer, OperationType type) {
+    private static Request createRequest(Customer customer, OperationType type, int valueBytes) {
         Request.Builder request = customer.createRequest();
-        request.getTransactionBuilder().addOperationsBuilder().setType(type).setKey(ByteString.copyFromUtf8("balance"));
+        request.getTransactionBuilder().addOperationsBuilder().setType(type).setKey(ByteString.copyFromUtf8("balance")).setValue(ByteString.copyFromUtf8("v".repeat(valueBytes)));
         return request.build();
     }
 }

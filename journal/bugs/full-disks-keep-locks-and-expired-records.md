@@ -1,0 +1,18 @@
+# Full disks kept customers locked, and expired records stored
+
+**Found by** a model that tested transactions, and one that followed up its leads.
+
+**Symptom.** The volumes filled under load. The customers of open transactions could not be read until there was space. In another run, records with a time to live
+had filled the volumes, and stayed after their deadlines.
+
+**Cause.** A resolve stopped with new erasures, at 12 MiB of preallocated log, while prepares continued down to 8 MiB. The sweeper needed as much space as a put.
+
+**Fix.** The sweeper is admitted like an erasure. On real volumes, all 1,068 records were then deleted, and writes resumed. An inquiry from a node, an abort, and the commit of
+a part of up to 2 KiB may use half of the log's reserve. That needs level 2, because a follower of 0.4.0 would refuse the entry and block its group.
+
+**Cost.** Those steps share their space with revocations. Some thousands of open intents can use it up.
+
+**Open.** With six callers whose transactions had 8 parts of 1 MB, 6 of 48 customers still stayed locked. Such a load has more in flight than the 16 MiB that
+a log preallocates, and the commit of a part writes its bytes again. A fix must preallocate each intent's bytes on every replica before the decide, or commit an intent by reference. Neither was built.
+
+**Tests.** `FullDiskCleanupTest`. Its `releasesLockOfLargeCommittedPart` is expected to fail.
