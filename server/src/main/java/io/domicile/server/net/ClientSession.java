@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.server.limits.ConnectionLimit;
@@ -181,7 +182,7 @@ final class ClientSession implements ConnectionListener {
         waitingRequests.markSubmitted(request);
         clientClock.applyDeadline(request, nowMillis);
         startedCallId = Math.max(startedCallId, request.getCallId());
-        Responder responder = request.canChangeState() ? writeResponder : readResponder;
+        Responder responder = selectResponder(request);
         int byteCount = request.getEncoded().getLength();
         if (byteCount <= SMALL_MESSAGE_BYTES) {
             sessions.submitRequest(request, connection.getPeer(), responder);
@@ -290,6 +291,25 @@ final class ClientSession implements ConnectionListener {
                     .build());
             queueToFlush();
         }
+    }
+
+    private Responder selectResponder(RequestView request) {
+        // Only a client of release 0.3.0 accepts no frame interval.
+        if (request.getCommandCase() == Request.CommandCase.START_MOVE
+                && !connection.getHello().getAcceptsFrameInterval()) {
+            return response -> writeResponder.respond(replaceHoldCode(response));
+        }
+        return request.canChangeState() ? writeResponder : readResponder;
+    }
+
+    /** A client of release 0.3.0 closes its connection at a code that it does not know. */
+    private static Slice replaceHoldCode(Slice encoded) {
+        Response.Builder response = encoded.parseMessage(Response.parser()).toBuilder();
+        if (response.getFailure().getCode() != FailureCode.FAILURE_CODE_HOLD_ACTIVE) {
+            return encoded;
+        }
+        response.getFailureBuilder().setCode(FailureCode.FAILURE_CODE_PERMISSION_DENIED);
+        return new Slice().wrap(response.build().toByteArray());
     }
 
     private boolean canWrite() {

@@ -1,6 +1,5 @@
 package io.domicile.testing.acceptance;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.testing.KnownBugException;
@@ -62,9 +61,6 @@ class OldClientIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The nodes send it a failure code that it does not know",
-            withExceptions = KnownBugException.class)
     void getsDefiniteErrorForErasureUnderHold() {
         curl.createCustomer("eu:held");
         CLUSTER.runUntilSuccess("customer hold add eu:held case-17");
@@ -72,7 +68,7 @@ class OldClientIT {
         Throwable error = catchCallError("eraseCustomer", "eu:held");
 
         assertThat(error.getClass().getSimpleName()).isEqualTo("DomicileException");
-        checkPromise(() -> assertThat(error).hasFieldOrPropertyWithValue("retryable", false));
+        assertThat(error).hasFieldOrPropertyWithValue("retryable", false).hasMessageContaining("legal hold");
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.domicile.testing.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.domicile.testing.KnownBugException;
-import java.util.function.Predicate;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +8,12 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that frees a lock or space continues on full disks. */
 class FullDiskCleanupTest {
@@ -30,7 +30,9 @@ class FullDiskCleanupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "No log space is reserved for the commit of an intent", withExceptions = KnownBugException.class)
+    @ExpectedToFail(
+            value = "No log space is reserved for the commit of an intent",
+            withExceptions = KnownBugException.class)
     void releasesLockOfLargeCommittedPart() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             Response read = readPayerOnFullDisks(script, TransferScript.RESOLVE, 4_000);
@@ -57,20 +59,21 @@ class FullDiskCleanupTest {
     }
 
     private static Response readPayerOnFullDisks(FaultScript script, Predicate<Request> lastStep, int valueBytes) {
-            // The erasure of the last neighbor is refused.
-            Customer payer = script.neighbors.getLast();
-            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
-            abandonPayment(script, payer, lastStep, valueBytes);
-            FullDiskErasureTest.eraseCustomersOnFullDisks(script);
-            script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
-            script.runForMillis(OBSERVATION_MILLIS);
-            assertThat(script.read(EU, "key")).isEqualTo("old");
+        // The erasure of the last neighbor is refused.
+        Customer payer = script.neighbors.getLast();
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
+        abandonPayment(script, payer, lastStep, valueBytes);
+        FullDiskErasureTest.eraseCustomersOnFullDisks(script);
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
+        script.runForMillis(OBSERVATION_MILLIS);
+        assertThat(script.read(EU, "key")).isEqualTo("old");
 
-            return ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET, 0));
+        return ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET, 0));
     }
 
     /** The coordinator dies before it sends {@code lastStep}. Its call is not in the checked history. */
-    private static void abandonPayment(FaultScript script, Customer payer, Predicate<Request> lastStep, int valueBytes) {
+    private static void abandonPayment(
+            FaultScript script, Customer payer, Predicate<Request> lastStep, int valueBytes) {
         Cluster cluster = script.cluster;
         AtomicBoolean isPrepared = new AtomicBoolean();
         SimulatedCoordinator coordinator = new SimulatedCoordinator(
@@ -98,7 +101,11 @@ class FullDiskCleanupTest {
 
     private static Request createRequest(Customer customer, OperationType type, int valueBytes) {
         Request.Builder request = customer.createRequest();
-        request.getTransactionBuilder().addOperationsBuilder().setType(type).setKey(ByteString.copyFromUtf8("balance")).setValue(ByteString.copyFromUtf8("v".repeat(valueBytes)));
+        request.getTransactionBuilder()
+                .addOperationsBuilder()
+                .setType(type)
+                .setKey(ByteString.copyFromUtf8("balance"))
+                .setValue(ByteString.copyFromUtf8("v".repeat(valueBytes)));
         return request.build();
     }
 }
