@@ -7,8 +7,10 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Conflict;
 import io.domicile.protocol.wire.Decide;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.KeyLookup;
@@ -21,8 +23,10 @@ import io.domicile.protocol.wire.TransactionPart;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -290,7 +294,7 @@ final class CoordinatedTransaction<T> {
     }
 
     /**
-     * Asks each writing part from {@code index} on whether a restore has undone it. The outcome is known only if all agree.
+     * Asks each writing part from {@code index} on whether a restore has undone it.
      *
      * @param answers those of the writing parts before {@code index}
      */
@@ -302,14 +306,13 @@ final class CoordinatedTransaction<T> {
             });
         } else if (index <= deciderIndex) {
             consultMarkers(replay, index + 1, answers);
-        } else if (answers.stream().allMatch(answer -> answer.failure() == null)) {
-            listener.accept(new Outcome<>(List.of(replay.result()), null));
         } else {
-            boolean isUndone = answers.stream()
-                    .map(Reply::failure)
-                    .allMatch(failure -> failure != null && failure.getWriteUndone());
-            Reply<T> first = answers.get(0);
-            reportFailure(first, isUndone ? Objects.requireNonNull(first.failure()) : POSSIBLY_UNDONE);
+            Failure failure = judgeWrites(answers);
+            if (failure == null) {
+                listener.accept(new Outcome<>(List.of(replay.result()), null));
+            } else {
+                reportFailure(answers.get(0), failure);
+            }
         }
     }
 
@@ -398,6 +401,8 @@ final class CoordinatedTransaction<T> {
             checkOrder(reply, /* isKeyUsed= */ true, () -> reportFailure(reply, failure));
         } else if (transaction.restrictsHints && failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             checkHint(reply, failure, 0);
+        } else if (transaction.restrictsHints && isAbsence(failure) && failure.getPartIndex() == 0 && hasKey()) {
+            consultResidents(reply, failure, () -> listener.accept(new Outcome<>(List.of(reply.result()), failure)));
         } else {
             listener.accept(new Outcome<>(List.of(reply.result()), restrictHint(failure)));
         }
@@ -412,7 +417,10 @@ final class CoordinatedTransaction<T> {
 
     /** A caller who follows the hint of {@code failure} sends all parts abroad. So no customer from {@code index} on may reside elsewhere. */
     private void checkHint(Reply<T> reply, Failure failure, int index) {
-        if (index > deciderIndex) {
+        if (index > deciderIndex && failure.getHintJurisdiction().isEmpty()) {
+            compareLocations(reply, failure, 0, "");
+            return;
+        } else if (index > deciderIndex) {
             listener.accept(new Outcome<>(List.of(reply.result()), failure));
             return;
         } else if (index == failure.getPartIndex()) {
@@ -438,29 +446,121 @@ final class CoordinatedTransaction<T> {
         checkHint(reply, hasSameHint ? failure : createSeparation(failure.getPartIndex(), index), index + 1);
     }
 
-    /** If the idempotency key has left with the first customer, the resident's marker says whether an earlier call has committed. */
-    private void reportSeparation(Reply<T> reply, Failure absence, int residentIndex) {
-        int absentIndex = absence.getPartIndex();
-        Failure separation = createSeparation(absentIndex, residentIndex);
-        if (absentIndex != 0 || !hasKey()) {
-            listener.accept(new Outcome<>(List.of(reply.result()), separation));
+    /** The hints differ, but one may be outdated. The customers before {@code index} all reside in {@code jurisdiction}. */
+    private void compareLocations(Reply<T> reply, Failure separation, int index, String jurisdiction) {
+        if (index > deciderIndex) {
+            Failure hint = Requests.createFailure(
+                            FailureCode.FAILURE_CODE_WRONG_JURISDICTION, "all customers reside in " + jurisdiction)
+                    .toBuilder()
+                    .setHintJurisdiction(jurisdiction)
+                    .build();
+            listener.accept(new Outcome<>(
+                    List.of(reply.result()), TransactionParts.addPartIndex(hint, separation.getPartIndex())));
             return;
         }
-        sendPart(residentIndex, TransactionPart.newBuilder().setFailure(separation), answer -> {
-            Failure failure = answer.failure();
-            if (failure == null) {
-                listener.accept(new Outcome<>(List.of(), null));
-            } else if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
-                    && failure.getPartIndex() == residentIndex) {
-                // That customer has left since its residence was confirmed.
-                compareHints(reply, absence, residentIndex, failure);
+        Part part = transaction.parts.get(index);
+        StepCall call = new StepCall(startNanos, (unused, response) -> {
+            String location = response.hasFailure()
+                    ? ""
+                    : response.toMessage().getPlacement().getJurisdiction();
+            if (response.hasFailure() && isTransient(response.getFailure())) {
+                reportFailure(reply, TransactionParts.addPartIndex(response.getFailure(), index));
+            } else if (location.isEmpty() || (index > 0 && !location.equals(jurisdiction))) {
+                listener.accept(new Outcome<>(List.of(reply.result()), separation));
             } else {
-                // A node of release 0.4.0 refuses the step as invalid.
-                boolean isRefused = failure.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT;
-                listener.accept(
-                        new Outcome<>(List.of(answer.result()), isRefused ? separation : restrictHint(failure)));
+                compareLocations(reply, separation, index + 1, location);
             }
         });
+        call.setRequest(
+                new Slice()
+                        .wrap(part.createRequest()
+                                .setLocate(Empty.getDefaultInstance())
+                                .build()
+                                .toByteArray()),
+                null);
+        coordinator.dispatcher.accept(call);
+    }
+
+    private void reportSeparation(Reply<T> reply, Failure absence, int residentIndex) {
+        Failure separation = createSeparation(absence.getPartIndex(), residentIndex);
+        if (absence.getPartIndex() != 0 || !hasKey()) {
+            listener.accept(new Outcome<>(List.of(reply.result()), separation));
+        } else {
+            // The resident may have left since its residence was confirmed.
+            consultResidents(reply, separation, () -> checkHint(reply, absence, 0));
+        }
+    }
+
+    /**
+     * The idempotency key is gone with the first customer, so the markers of the residents say whether an earlier call has committed.
+     * Without any marker, the transaction fails with {@code failure}.
+     */
+    private void consultResidents(Reply<T> reply, Failure failure, Runnable onNoResident) {
+        collectMarkers(1, new TreeMap<>(), answers -> {
+            if (answers.isEmpty()) {
+                onNoResident.run();
+                return;
+            }
+            Failure outcome = judgeMarkers(answers, failure);
+            listener.accept(new Outcome<>(outcome == null ? List.of() : List.of(reply.result()), outcome));
+        });
+    }
+
+    /** Adds the answer of each resident from {@code index} on to {@code answers}, by the index of its part. */
+    private void collectMarkers(
+            int index, Map<Integer, Reply<T>> answers, Consumer<Map<Integer, Reply<T>>> onCollected) {
+        if (index > deciderIndex) {
+            onCollected.accept(answers);
+            return;
+        }
+        sendPart(index, TransactionPart.newBuilder().setFailure(MISSING_MARKER), answer -> {
+            if (answer.failure() == null || !isAbsence(answer.failure())) {
+                answers.put(index, answer);
+            }
+            collectMarkers(index + 1, answers, onCollected);
+        });
+    }
+
+    /** Returns null for a replay. Any marker proves the commit, but only a part that writes knows whether a restore has undone it. */
+    private @Nullable Failure judgeMarkers(Map<Integer, Reply<T>> answers, Failure withoutMarker) {
+        List<Reply<T>> writes = new ArrayList<>();
+        int missingCount = 0;
+        for (Map.Entry<Integer, Reply<T>> answer : answers.entrySet()) {
+            Failure failure = answer.getValue().failure();
+            if (failure != null && lacksMarker(failure)) {
+                missingCount++;
+            } else if (failure != null && !failure.getWriteUndone()) {
+                return restrictHint(failure);
+            }
+            if (transaction.parts.get(answer.getKey()).hasMutation()) {
+                writes.add(answer.getValue());
+            }
+        }
+        if (missingCount == answers.size()) {
+            return withoutMarker;
+        }
+        return writes.isEmpty() ? POSSIBLY_UNDONE : judgeWrites(writes);
+    }
+
+    /** Returns null if the markers of all writing parts are in effect. The outcome is known only if all {@code answers} agree. */
+    private @Nullable Failure judgeWrites(List<Reply<T>> answers) {
+        if (answers.stream().allMatch(answer -> answer.failure() == null)) {
+            return null;
+        }
+        boolean isUndone =
+                answers.stream().map(Reply::failure).allMatch(failure -> failure != null && failure.getWriteUndone());
+        return isUndone ? answers.get(0).failure() : POSSIBLY_UNDONE;
+    }
+
+    /** A node of release 0.4.0 refuses the step as invalid. */
+    private static boolean lacksMarker(Failure failure) {
+        return failure.getCode() == MISSING_MARKER.getCode()
+                || failure.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT;
+    }
+
+    private static boolean isAbsence(Failure failure) {
+        return failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                || failure.getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND;
     }
 
     private Failure createSeparation(int absentIndex, int otherIndex) {

@@ -75,10 +75,7 @@ final class PartOrderCheck {
 
     private void sendLookup(int index, List<ByteString> fingerprints, long keyExpiryNanos) {
         Part part = transaction.parts.get(index);
-        Request request = Request.newBuilder()
-                .setDigestHigh(part.digest().high())
-                .setDigestLow(part.digest().low())
-                .setIssuerBytes(part.issuer())
+        Request request = part.createRequest()
                 .setTransaction(PLACEHOLDER)
                 .setPart(TransactionPart.newBuilder()
                         .setFailure(NO_OTHER_ORDER)

@@ -21,7 +21,15 @@ import org.jspecify.annotations.Nullable;
 /** The encoded parts of a transaction across customers. Immutable. */
 public final class TransactionParts {
     /** {@code request} is an encoded {@link Request} with a transaction. */
-    record Part(Digest digest, ByteString issuer, Slice request, boolean hasMutation) {}
+    record Part(Digest digest, ByteString issuer, Slice request, boolean hasMutation) {
+        /** Starts another request for the part's customer. */
+        Request.Builder createRequest() {
+            return Request.newBuilder()
+                    .setDigestHigh(digest.high())
+                    .setDigestLow(digest.low())
+                    .setIssuerBytes(issuer);
+        }
+    }
 
     final List<Part> parts = new ArrayList<>();
     final int writingPartCount;

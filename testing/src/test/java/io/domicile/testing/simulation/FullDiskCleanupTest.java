@@ -22,7 +22,7 @@ class FullDiskCleanupTest {
     @Test
     void releasesLockOfDeadCoordinator() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
-            Response read = readPayerOnFullDisks(script, TransferScript.DECIDE, 0);
+            Response read = readPayerOnFullDisks(script, script.customer, TransferScript.DECIDE, 0);
 
             assertThat(read.getFailure().getDetail()).isEmpty();
             assertThat(read).matches(Response::hasTransaction);
@@ -35,7 +35,8 @@ class FullDiskCleanupTest {
             withExceptions = KnownBugException.class)
     void releasesLockOfLargeCommittedPart() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
-            Response read = readPayerOnFullDisks(script, TransferScript.RESOLVE, 4_000);
+            Customer payee = script.neighbors.get(script.neighbors.size() - 2);
+            Response read = readPayerOnFullDisks(script, payee, TransferScript.RESOLVE, 4_000);
 
             KnownBugException.throwIf(
                     read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
@@ -58,11 +59,12 @@ class FullDiskCleanupTest {
         });
     }
 
-    private static Response readPayerOnFullDisks(FaultScript script, Predicate<Request> lastStep, int valueBytes) {
+    private static Response readPayerOnFullDisks(
+            FaultScript script, Customer payee, Predicate<Request> lastStep, int valueBytes) {
         // The erasure of the last neighbor is refused.
         Customer payer = script.neighbors.getLast();
         script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
-        abandonPayment(script, payer, lastStep, valueBytes);
+        abandonPayment(script, List.of(payer, payee), lastStep, valueBytes);
         FullDiskErasureTest.eraseCustomersOnFullDisks(script);
         script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
         script.runForMillis(OBSERVATION_MILLIS);
@@ -73,7 +75,7 @@ class FullDiskCleanupTest {
 
     /** The coordinator dies before it sends {@code lastStep}. Its call is not in the checked history. */
     private static void abandonPayment(
-            FaultScript script, Customer payer, Predicate<Request> lastStep, int valueBytes) {
+            FaultScript script, List<Customer> parties, Predicate<Request> lastStep, int valueBytes) {
         Cluster cluster = script.cluster;
         AtomicBoolean isPrepared = new AtomicBoolean();
         SimulatedCoordinator coordinator = new SimulatedCoordinator(
@@ -88,7 +90,6 @@ class FullDiskCleanupTest {
                         sender.run();
                     }
                 });
-        List<Customer> parties = List.of(payer, script.customer);
         coordinator.transactAcross(
                 parties,
                 parties.stream()

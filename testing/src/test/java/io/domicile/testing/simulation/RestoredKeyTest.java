@@ -102,6 +102,29 @@ class RestoredKeyTest {
     }
 
     @Test
+    void gatewayJudgesPaymentOfDepartedPayerByWritingParts() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            transfers.coordinator.isGateway = true;
+            List<Request.Builder> parts = List.of(
+                    createAdd(transfers.payer, -10),
+                    TransferScript.createRead(guardian),
+                    createAdd(transfers.payee, 10));
+            long time = awaitRestorePoint();
+            transfers.transact("pay-1", parts);
+            transfers.transact("fee-1", parts.subList(0, 2));
+            awaitRestorePoint();
+            restoreCustomer(transfers.payer, time);
+            restoreCustomer(transfers.payee, time);
+            transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, "us"));
+            script.waitUntil(
+                    () -> script.cluster.monitor.getTracker(transfers.payer).getOwner() != EU);
+
+            assertThat(transfers.transact("pay-1", parts)).matches(RestoredKeyTest::isUndone);
+            assertThat(transfers.transact("fee-1", parts.subList(0, 2))).matches(RestoredKeyTest::isUnknown);
+        });
+    }
+
+    @Test
     void reportsUnknownOutcomeWithoutMarkersAfterRestoreOfReadingPart() {
         runWithAgent(FeatureSet.HIGHEST.level(), () -> {
             long time = awaitRestorePoint();

@@ -205,6 +205,35 @@ class TransactionKeyTest {
     }
 
     @Test
+    void gatewayGivesHintIfCustomersHaveReachedOneJurisdictionByDifferentRoutes() {
+        TransferScript.run(transfers -> {
+            transfers.coordinator.isGateway = true;
+            moveCustomer(transfers, transfers.payer, FaultScript.BR);
+            moveAbroad(transfers, transfers.payee);
+            transfers.script.runForMillis(10_000);
+            moveCustomer(transfers, transfers.payee, FaultScript.BR);
+            transfers.script.runForMillis(10_000);
+
+            assertThat(transfers.pay(10, "pay-1").failure().getHintJurisdiction())
+                    .isEqualTo("br");
+        });
+    }
+
+    @Test
+    void gatewayReplaysPaymentOfErasedPayer() {
+        TransferScript.run(transfers -> {
+            transfers.coordinator.isGateway = true;
+            transfers.pay(10, "pay-1");
+            transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, ""));
+            transfers.script.runForMillis(5_000);
+
+            assertThat(transfers.pay(10, "pay-1")).isEqualTo(new Outcome<TransactionResult>(List.of(), null));
+            assertThat(transfers.pay(10, "pay-2").failure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
     void gatewayOmitsHintWithoutQuorum() {
         TransferScript.run(transfers -> {
             moveAbroad(transfers, transfers.payee);
@@ -250,7 +279,8 @@ class TransactionKeyTest {
     }
 
     private static void moveCustomer(TransferScript transfers, Customer customer, int jurisdiction) {
-        transfers.call(EU, customer, TransferScript.createMove(customer, Scenario.JURISDICTIONS.get(jurisdiction)));
+        int source = transfers.script.cluster.monitor.getTracker(customer).getOwner();
+        transfers.call(source, customer, TransferScript.createMove(customer, Scenario.JURISDICTIONS.get(jurisdiction)));
         transfers.script.waitUntil(
                 () -> transfers.script.cluster.monitor.getTracker(customer).getOwner() == jurisdiction);
     }
