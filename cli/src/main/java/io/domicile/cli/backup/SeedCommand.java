@@ -68,7 +68,7 @@ final class SeedCommand {
             requireTime(backup, seeder.getTopology(), time);
             backup.warnIfUnproven(backup.fetchReport(), time, console::printProgress);
             ShardSeeder.PageSource reader = createReader(backup, console);
-            SeedAudit audit = SeedAudit.auditBackup(seeder.getTopology(), reader, time);
+            SeedAudit audit = SeedAudit.auditBackup(seeder.getTopology(), backup.getAgent(), reader, time);
             ShardSeeder.Counts counts = copyCustomers(seeder, audit, reader);
             List<SeedAudit.Finding> findings = audit.listFindings();
             new FirstStart(configFile).prepareDataDirectory(/* bootstrap= */ false, /* restored= */ true);

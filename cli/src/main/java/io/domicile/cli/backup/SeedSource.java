@@ -41,9 +41,17 @@ record SeedSource(Topology topology, List<Topology.Backup> backups, CredentialFi
         List<Candidate> candidates = new ArrayList<>();
         for (Topology.Backup backup : backups) {
             try (BackupClient client = new BackupClient(topology, backup, files)) {
-                candidates.add(countCustomers(backup, client, time));
-            } catch (CommandException _) {
-                // It is down, or lacks the time. If all are, the selection reports that.
+                // If none has the time, the selection reports that.
+                if (BackupClient.coversTime(time).test(client.fetchReport())) {
+                    candidates.add(countCustomers(backup, client, time));
+                }
+            } catch (CommandException e) {
+                throw new CommandException(
+                        e.getCode(),
+                        e.getMessage()
+                                + "; start it, since it may have more exact states, or name the same agent with --agent"
+                                + " for every node",
+                        e);
             }
         }
         return candidates.stream()

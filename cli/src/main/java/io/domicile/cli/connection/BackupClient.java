@@ -148,6 +148,10 @@ public final class BackupClient implements AutoCloseable {
         return report -> time != null && report.getEarliestTime() <= time && time <= report.getRestorePoint();
     }
 
+    public Topology.Backup getAgent() {
+        return backup;
+    }
+
     public String getName() {
         return backup.name();
     }

@@ -3,7 +3,6 @@ package io.domicile.cli.transfer;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.customer.UndoneWrites;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Response;
@@ -37,14 +36,13 @@ final class BackupResults {
         return restores;
     }
 
-    /** Omits undone writes, and re-homes and moves, which a restore does not repeat. */
+    /** Omits re-homes and moves, which a restore does not repeat. */
     void visitResults(Consumer<StoredRecord> visitor) throws IOException {
         results.visitRecords(record -> {
             Response response = StoredResults.decodeResponse(record);
-            boolean isRestored = (response.hasTransaction() || ResultKeys.isMarker(Slice.copyOf(record.getKey())))
-                    ? restores == null || !UndoneWrites.isUndone(Slice.copyOf(restores.getValue()), record.getVersion())
-                    : response.hasFailure();
-            if (isRestored) {
+            if (response.hasTransaction()
+                    || response.hasFailure()
+                    || ResultKeys.isMarker(Slice.copyOf(record.getKey()))) {
                 visitor.accept(
                         record.getValue().size() > Limits.MAX_VALUE_BYTES
                                 ? StoredResults.dropLargeResponse(record)

@@ -220,11 +220,8 @@ final class RestorePlan implements Closeable {
         RestoreRecords message = part.setHasMore(hasMore).build();
         long epoch = Retries.sendRequest(() -> OperatorCalls.restoreRecords(client.asBlocking(), message))
                 .epoch();
-        part.clearOperations()
-                .clearResults()
-                .clearRestoreHistory()
-                .clearExpectedVersion()
-                .setPreviousEpoch(epoch);
+        part.clearOperations().clearResults().clearExpectedVersion().setPreviousEpoch(epoch);
+
         partBytes = 0;
     }
 

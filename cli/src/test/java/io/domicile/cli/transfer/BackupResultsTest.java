@@ -19,7 +19,7 @@ class BackupResultsTest {
     private static final int SORT_BUFFER_BYTES = 1 << 20;
 
     @Test
-    void omitsTheMarkerOfAnUndonePart(@TempDir Path directory) throws IOException {
+    void keepsTheVersionOfAnUndoneMarker(@TempDir Path directory) throws IOException {
         StoredRecord history = UndoneWrites.addRestore(
                 null,
                 List.of(),
@@ -32,7 +32,7 @@ class BackupResultsTest {
                     .visitResults(record -> versions.add(record.getVersion()));
         }
 
-        assertThat(versions).containsExactly(10L);
+        assertThat(versions).containsExactly(10L, 15L);
     }
 
     private static StoredRecord createMarker(int version) {

@@ -37,6 +37,7 @@ public final class SeedAudit {
 
     private final Topology topology;
     private final PartLister lister;
+    private final long agentDiskId;
     private final long time;
     private final Map<Digest, BackupPart> partsByDigest = new TreeMap<>();
     private final Set<Digest> unreadableDigests = new HashSet<>();
@@ -50,15 +51,17 @@ public final class SeedAudit {
     /** Unlike that time, it ignores the headers that show no departure, such as those of inbound moves. */
     private long lastDepartureTime;
 
-    private SeedAudit(Topology topology, ShardSeeder.PageSource backup, long time) {
+    private SeedAudit(Topology topology, Topology.Backup agent, ShardSeeder.PageSource backup, long time) {
+        agentDiskId = agent.parseDiskId();
         this.topology = topology;
         this.time = time;
         lister = new PartLister(backup, time);
     }
 
-    /** Evaluates a seed of {@code time}. */
-    public static SeedAudit auditBackup(Topology topology, ShardSeeder.PageSource backup, long time) {
-        SeedAudit audit = new SeedAudit(topology, backup, time);
+    /** Evaluates a seed of {@code time} from {@code backup}, which reads {@code agent}. */
+    public static SeedAudit auditBackup(
+            Topology topology, Topology.Backup agent, ShardSeeder.PageSource backup, long time) {
+        SeedAudit audit = new SeedAudit(topology, agent, backup, time);
         audit.visitPartitions(0, audit::checkState);
         if (!audit.departedDigests.isEmpty()) {
             audit.visitPartitions(audit.lastAbsenceTime, audit::checkDepartures);
@@ -88,9 +91,11 @@ public final class SeedAudit {
         return partsByDigest.containsKey(digest) || unreadableDigests.contains(digest);
     }
 
-    /** Digests are hashes, so their sum identifies the set of findings. */
+    /** Identifies the agent, the inexact customers and the findings. Digests and disk ids are random, so a sum is enough. */
     long computeChecksum() {
-        return partsByDigest.keySet().stream().mapToLong(Digest::low).sum();
+        return agentDiskId
+                + inexactStates.stream().mapToLong(state -> state.digest.high()).sum()
+                + partsByDigest.keySet().stream().mapToLong(Digest::low).sum();
     }
 
     private void visitPartitions(long endTime, PartLister.Visitor visitor) {

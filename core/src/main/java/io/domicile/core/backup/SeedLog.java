@@ -33,6 +33,7 @@ final class SeedLog {
     private final long checksum;
     private StoreCommit lastCommit = StoreCommit.getDefaultInstance();
     private long earlierSeedTime;
+    private long earlierChecksum;
     private boolean hasState;
 
     /** Replays {@code log}. Throws {@link BackupException} unless the shard is empty, or has only a seed of the same {@code time}. */
@@ -46,6 +47,8 @@ final class SeedLog {
             throw createRefusal("is damaged");
         } else if (earlierSeedTime != time && (hasState || store.getCustomerCount() > 0)) {
             throw createRefusal(earlierSeedTime == 0 ? "has data" : "has a seed of another time");
+        } else if (earlierChecksum != 0 && earlierChecksum != checksum && store.getCustomerCount() > 0) {
+            throw createRefusal("has a seed from another agent, or with other states");
         }
         store.requireCommitNumber(
                 lastCommit.getCommitNumber(), Math.max(lastCommit.getHighestCommitNumber(), store.getCommitNumber()));
@@ -60,6 +63,7 @@ final class SeedLog {
     private void replayRecord(LogRecord record) {
         hasState |= record.hasEntry() || record.getBase().getIndex() > 0;
         earlierSeedTime = record.hasIncarnations() ? record.getIncarnations().getSeedTime() : earlierSeedTime;
+        earlierChecksum = record.hasIncarnations() ? record.getIncarnations().getSeedChecksum() : earlierChecksum;
         lastCommit = record.hasStoreCommit() ? record.getStoreCommit() : lastCommit;
     }
 

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 final class SeedTimes {
     private SeedTimes() {}
 
-    /** Throws a {@link RecoveryProcedure.BlockedException} for seeds of different times, or for a seed beside other data. */
+    /** Throws a {@link RecoveryProcedure.BlockedException} for seeds of different times or agents, or for a seed beside other data. */
     static void requireOneOrigin(List<Report> reports) {
         // A shard that starts an order clears its seed time, and every other shard has stored that order before.
         boolean hasUnorderedSeed = reports.stream()
@@ -31,7 +31,7 @@ final class SeedTimes {
             throw new RecoveryProcedure.BlockedException(nodesByOrigin.entrySet().stream()
                             .map(entry -> entry.getValue() + " have " + entry.getKey())
                             .collect(Collectors.joining(", and "))
-                    + "; together they would have only parts of transactions, so give all but one of these groups"
+                    + "; together they would disagree, or have only parts of transactions, so give all but one of these groups"
                     + " empty data directories, and seed those with the same --at and --agent");
         }
     }
@@ -43,6 +43,6 @@ final class SeedTimes {
         return "a seed of " + HybridTimes.formatTime(status.getSeedTime())
                 + (status.getSeedChecksum() == 0
                         ? ""
-                        : " with quarantines of checksum " + Long.toHexString(status.getSeedChecksum()));
+                        : " from an agent and states with checksum " + Long.toHexString(status.getSeedChecksum()));
     }
 }

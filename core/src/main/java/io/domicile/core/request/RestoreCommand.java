@@ -126,11 +126,12 @@ final class RestoreCommand {
                     cause + ", so a restore keeps only " + results.listRecords().size()
                             + " stored results, and a retry of a write whose key is lost takes effect again");
         }
-        change.setClear(true)
-                .addAllMutations(results.listRecords())
-                .addMutations(
-                        StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(part.getCustomerIdBytes()));
+        change.setClear(true).addAllMutations(results.listRecords()).addMutations(createIdRecord(part));
         return null;
+    }
+
+    private static StoredRecord.Builder createIdRecord(RestoreRecords part) {
+        return StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(part.getCustomerIdBytes());
     }
 
     private static Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
@@ -182,10 +183,19 @@ final class RestoreCommand {
             history = UndoneWrites.addRestore(history, earlierRestores, restore.build());
             change.addMutations(history);
         }
+        long expiryMillis = change.getHeader().getWatermarkMillis() + keyRetentionMillis;
+        Slice earlierHistory = Slice.copyOf(part.getRestoreHistory());
+        boolean addsEarlierVersion = false;
         for (StoredRecord result : part.getResultsList()) {
             StoredRecord present = reader.apply(result.getKey());
             ByteString value = StoredResults.markOwnVersion(result);
-            if (present == null
+            if (result.getVersion() < version && UndoneWrites.isUndone(earlierHistory, result.getVersion())) {
+                // Its version keeps it undone. It may also guard other parts, which are in effect.
+                if (present == null) {
+                    change.addMutations(result.toBuilder().clearDeleted().setExpiresAtMillis(expiryMillis));
+                    addsEarlierVersion = true;
+                }
+            } else if (present == null
                     || !StoredResults.markOwnVersion(present).equals(value)
                     || (history != null
                             && UndoneWrites.isUndone(Slice.copyOf(history.getValue()), present.getVersion()))) {
@@ -194,8 +204,12 @@ final class RestoreCommand {
                         .setKey(result.getKey())
                         .setValue(value)
                         .setVersion(version)
-                        .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + keyRetentionMillis));
+                        .setExpiresAtMillis(expiryMillis));
             }
+        }
+        if (addsEarlierVersion && !change.getClear()) {
+            // A delta would miss those results. None spans a mutation of version 0.
+            change.addMutations(createIdRecord(part));
         }
     }
 

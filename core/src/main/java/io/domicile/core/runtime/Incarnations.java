@@ -57,7 +57,7 @@ public final class Incarnations {
         return state.getSeedTime();
     }
 
-    /** Identifies the customers whom the seed of {@link #getSeedTime} has quarantined. */
+    /** Identifies the source of the seed of {@link #getSeedTime}. */
     public long getSeedChecksum() {
         return state.getSeedChecksum();
     }

@@ -6,14 +6,18 @@ import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +26,8 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores and seeds keep the idempotency key of a payment together with its effect, although the first part only reads. */
 class RestoredKeyTest {
@@ -150,6 +156,25 @@ class RestoredKeyTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bringsBackLostKeyAsUndone(boolean undoesAllParts) {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            List<Customer> customers = List.of(guardian, transfers.payer, transfers.payee);
+            long time = awaitRestorePoint();
+            pay("pay-1", 10);
+            awaitRestorePoint();
+            customers.stream().limit(undoesAllParts ? 3 : 1).forEach(customer -> restoreCustomer(customer, time));
+            long lostTime = awaitRestorePoint();
+            seedJurisdiction(time);
+
+            customers.forEach(customer -> restoreResults(customer, lostTime));
+
+            assertThat(pay("pay-1", 10))
+                    .matches(undoesAllParts ? RestoredKeyTest::isUndone : RestoredKeyTest::isReplay);
+        });
+    }
+
     @Test
     void seedsKeyOfPaymentThatWasDecidedAtTheCut() {
         runWithAgent(FeatureSet.HIGHEST.level(), () -> {
@@ -206,12 +231,15 @@ class RestoredKeyTest {
                 .mapToLong(state -> state.part().getDecisionTime())
                 .max()
                 .orElseThrow();
+        seedJurisdiction(decisionTime);
+    }
 
+    private void seedJurisdiction(long time) {
         List<SimulatedNode> nodes = script.cluster.listNodes(EU);
         nodes.forEach(node -> node.holdDown(true));
         Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
         nodes.forEach(node -> node.replaceDevice(true));
-        assertThat(nodes).allMatch(node -> SimulatedSeeder.seedNode(script, node, agent, decisionTime, 60_000));
+        assertThat(nodes).allMatch(node -> SimulatedSeeder.seedNode(script, node, agent, time, 60_000));
         nodes.forEach(SimulatedNode::release);
         script.recoverJurisdiction(EU, endLoss);
     }
@@ -229,8 +257,24 @@ class RestoredKeyTest {
 
     /** Undoes the versions after {@code time}, and changes no record. */
     private void restoreCustomer(Customer customer, long time) {
-        RestoreRecords.Builder restore = RestoreRecords.newBuilder()
-                .setCustomerId(customer.id())
+        sendRestore(customer, time, RestoreRecords.newBuilder());
+    }
+
+    /** Also sends the results and the restores of that time. */
+    private void restoreResults(Customer customer, long time) {
+        RestoreRecords.Builder restore = RestoreRecords.newBuilder();
+        for (StoredRecord record : agent.readCustomer(customer.digest(), time).getRecordsList()) {
+            if (record.getKey().equals(SystemKeys.RESTORES)) {
+                restore.setRestoreHistory(record.getValue());
+            } else if (ResultKeys.isResultKey(Slice.copyOf(record.getKey()))) {
+                restore.addResults(record);
+            }
+        }
+        sendRestore(customer, time, restore);
+    }
+
+    private void sendRestore(Customer customer, long time, RestoreRecords.Builder restore) {
+        restore.setCustomerId(customer.id())
                 .setRestoredVersion(agent.readCustomer(customer.digest(), time).getVersion())
                 .setExpectedVersion(transfers.getHeader(customer).getVersion());
         assertThat(script.await(script.startUnrecordedCall(customer.createRequest()

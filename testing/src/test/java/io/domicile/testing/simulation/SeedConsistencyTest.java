@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.core.backup.SeedAudit;
+import io.domicile.core.backup.ShardSeeder;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.ChangeEvent;
@@ -256,6 +258,33 @@ class SeedConsistencyTest {
         });
     }
 
+    /** A second agent is simulated by another name and disk id. */
+    @Test
+    void detectsSeedsFromDifferentAgents() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            long time = backups.waitForRestorePoint(EU);
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            backups.wipeDisks(EU);
+            ShardSeeder.PageSource source = backups.getAgent(EU).createPageSource();
+            Topology.Backup other = SimulatedBackupAgent.createBackup(script.cluster.maps.getMap(EU), 1);
+            backups.seedNode(nodes.getFirst(), time);
+            assertThatThrownBy(() -> SimulatedSeeder.seedNode(script, nodes.getFirst(), other, source, time, 20_000))
+                    .hasMessageContaining("has a seed from another agent");
+            nodes.getFirst().getDevice().disk.crash();
+            assertThat(SimulatedSeeder.seedNode(script, nodes.getLast(), other, source, time, 20_000))
+                    .isTrue();
+
+            nodes.forEach(SimulatedNode::release);
+            script.runForMillis(5_000);
+
+            assertThatThrownBy(() -> RecoveryProcedure.requireRecoverable(
+                            script.cluster.maps.getTopology(),
+                            script.cluster.getRecoveryOperator(EU).listReports()))
+                    .hasMessageContaining("the same --at and --agent");
+        });
+    }
+
     @Test
     void refusesRestoreDuringMove() {
         BackupScript.run(backups -> {
@@ -367,6 +396,7 @@ class SeedConsistencyTest {
     private static List<SeedAudit.Finding> auditSeed(BackupScript backups, long time) {
         return SeedAudit.auditBackup(
                         backups.script.cluster.maps.getTopology(),
+                        backups.getAgent(EU).backup,
                         backups.getAgent(EU).createPageSource(),
                         time)
                 .listFindings();

@@ -21,6 +21,16 @@ final class SimulatedSeeder {
     /** Returns false if it has cut the power after {@code maxMillis}, before the seed was complete. */
     static boolean seedNode(
             FaultScript script, SimulatedNode node, SimulatedBackupAgent agent, long time, int maxMillis) {
+        return seedNode(script, node, agent.backup, agent.createPageSource(), time, maxMillis);
+    }
+
+    static boolean seedNode(
+            FaultScript script,
+            SimulatedNode node,
+            Topology.Backup agent,
+            ShardSeeder.PageSource backup,
+            long time,
+            int maxMillis) {
         Topology topology = node.getDevice().topology;
         node.getDevice().isSeeded = true;
         SharedLog log = SharedLog.open(
@@ -28,8 +38,7 @@ final class SimulatedSeeder {
                 LogSettings.SIMULATION,
                 topology.shardCount(),
                 CommitCycle.SINGLE_COMMITS);
-        ShardSeeder.PageSource backup = agent.createPageSource();
-        SeedAudit audit = SeedAudit.auditBackup(topology, backup, time);
+        SeedAudit audit = SeedAudit.auditBackup(topology, agent, backup, time);
         List<ShardSeeder> seeders = new ArrayList<>();
         for (int index = 0; index < topology.shardCount(); index++) {
             Disk storeDisk = node.openDirectory(SimulatedShard.getStoreDirectory(index), Runnable::run);
