@@ -77,6 +77,8 @@ At 69e4b63, 32,000 seeds with a disaster wherever one is allowed all passed.
 
 ## Not covered
 
+For the first two items, see the [later attempt](bugs/recovery-commits-erasure-under-lost-hold.md).
+
 - A discarded erasure is recognized only while another jurisdiction has a copy or an arrival with its attempt. If the lost
   history went on to later attempts, the tombstone stays. No seed has reached this.
 - An arrival does not record its source. If two jurisdictions recover at once, either can claim a move that neither

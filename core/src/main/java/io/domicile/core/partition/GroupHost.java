@@ -227,7 +227,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void prepareForcedCommit() {
-        DeferredCutovers.deferCutovers(getGroup());
+        DeferredCutovers.deferCutovers(getGroup(), localShard);
     }
 
     @Override

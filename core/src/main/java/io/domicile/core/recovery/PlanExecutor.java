@@ -70,7 +70,7 @@ final class PlanExecutor {
                     plan.getPartition());
             context.counters().count(Counter.REBUILDS_FORCED);
             partition.getGroups().forEach(RaftGroup::distrust);
-            partition.getGroups().forEach(DeferredCutovers::prepareParticipant);
+            partition.getGroups().forEach(group -> DeferredCutovers.prepareParticipant(group, localShard));
             plan.getParticipantsList().stream()
                     .filter(each -> each.getNodeId() == localShard.getNodeId()
                             && each.getReplicaId() != partition.getReplicas().getLocalId())

@@ -249,8 +249,7 @@ class DiscardedEntryRecoveryTest {
         script.recoverJurisdiction(EU, endLoss);
     }
 
-    private static void sendUncommitted(
-            FaultScript script, SimulatedNode leader, Request.Builder request, int requestIndex) {
+    static void sendUncommitted(FaultScript script, SimulatedNode leader, Request.Builder request, int requestIndex) {
         long lastIndex = getGroup(script, leader, 0).getLastIndex();
         CompletableFuture<Response> response = sendWrite(script, leader, request, requestIndex);
         script.waitUntil(() -> response.isDone() || getGroup(script, leader, 0).getLastIndex() > lastIndex);

@@ -28,6 +28,7 @@ final class QuarantineChecker {
     private final Environment environment;
     private final Map<Key, State> states = new HashMap<>();
     private final Set<Key> orderedDuplicateErasures = new HashSet<>();
+    private final Set<Digest> orderedErasures = new HashSet<>();
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
     private final Set<Integer> recoveringJurisdictions = new HashSet<>();
 
@@ -49,6 +50,9 @@ final class QuarantineChecker {
     }
 
     void observeCall(int jurisdiction, Request request) {
+        if (Requests.isErase(request)) {
+            orderedErasures.add(Requests.getDigest(request));
+        }
         if (request.hasEraseDuplicate()) {
             orderedDuplicateErasures.add(new Key(jurisdiction, Requests.getDigest(request)));
         }
@@ -66,7 +70,7 @@ final class QuarantineChecker {
         states.put(key, new State(header, hasSameReason ? state.sinceMillis() : environment.events.getNowMillis()));
         for (QuarantineReason reason : placement.getQuarantineReasonsList()) {
             require(
-                    isPossible(reason, machine.jurisdiction),
+                    isPossible(reason, key),
                     Invariant.QUARANTINE,
                     () -> machine + " has a needless " + reason + " for " + digest + " after losses "
                             + Arrays.toString(lossCounts));
@@ -106,15 +110,18 @@ final class QuarantineChecker {
 
     /**
      * After one loss, the intact jurisdictions prove every case. Records can be outside the history that the others know only if
-     * an earlier recovery of their own jurisdiction has discarded them.
+     * an earlier recovery of their own jurisdiction has discarded them. An erasure whose commit no disk shows is unproven too.
      */
-    private boolean isPossible(QuarantineReason reason, int jurisdiction) {
+    private boolean isPossible(QuarantineReason reason, Key key) {
+        int jurisdiction = key.jurisdiction();
         return switch (reason) {
             case QUARANTINE_REASON_UNDONE_MOVE, QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
                 lossCounts[jurisdiction] > 0 && Arrays.stream(lossCounts).sum() > 1;
             case QUARANTINE_REASON_UNPROVEN_COPY ->
                 lossCounts[jurisdiction] > 0
-                        && (hasLostPurge || Arrays.stream(lossCounts).sum() > 1);
+                        && (hasLostPurge
+                                || orderedErasures.contains(key.digest())
+                                || Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
