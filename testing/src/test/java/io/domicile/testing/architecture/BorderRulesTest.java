@@ -34,6 +34,8 @@ class BorderRulesTest {
                         "incarnation_notice.features.supported.jurisdictions: repeated STRING",
                         "incarnation_notice.features.required.jurisdictions: repeated STRING",
                         "incarnation_notice.features.active.jurisdictions: repeated STRING",
+                        // These are from the receiver's own map, which has crossed the border before.
+                        "incarnation_notice.backup_names: repeated STRING",
                         "inventory_query.moved_digests: repeated FIXED64",
                         "inventory_reply.customers: repeated MESSAGE",
                         "inventory_reply.customers.moves: repeated MESSAGE",
