@@ -1,5 +1,7 @@
 package io.domicile.client;
 
+import io.domicile.protocol.IdempotencyKeys;
+
 /**
  * Options of one request. It is an interface because Java then refuses a call of the static {@link #withIdempotencyKey} on an
  * instance, which would discard that instance's options.
@@ -55,6 +57,9 @@ public sealed interface RequestOptions {
             if (newIdempotencyKey.isEmpty()) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT, "the idempotency key is empty; omit it for no deduplication");
+            } else if (IdempotencyKeys.isAmbiguous(newIdempotencyKey)) {
+                throw new DomicileException(
+                        ErrorCode.INVALID_ARGUMENT, IdempotencyKeys.describeAmbiguity("the idempotency key"));
             }
             return new Values(Contents.ofUtf8(newIdempotencyKey), quorumRead, maxReadBytes, keepHome);
         }

@@ -28,6 +28,14 @@ class RequestOptionsTest {
     }
 
     @Test
+    void refusesKeyThatAHeaderWouldTurnIntoAnother() {
+        assertThatThrownBy(() -> RequestOptions.withIdempotencyKey("Zuschuß§12"))
+                .hasMessageContaining("ISO-8859-1");
+        assertThat(RequestOptions.withIdempotencyKey("Zuschuß-12").idempotencyKey())
+                .isEqualTo(Contents.ofUtf8("Zuschuß-12"));
+    }
+
+    @Test
     void refusesEmptyIdempotencyKey() {
         assertThatThrownBy(() -> RequestOptions.withIdempotencyKey("")).hasMessageContaining("key is empty");
         assertThatThrownBy(() -> PlacementOptions.withIdempotencyKey("")).hasMessageContaining("key is empty");

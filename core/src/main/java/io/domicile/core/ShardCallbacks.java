@@ -6,6 +6,7 @@ import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.RecoveryIdentity;
+import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -71,7 +72,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     @Override
     public void observeHeartbeat(Peer peer, Heartbeat heartbeat) {
         ShardComponents components = shard.getComponents();
-        if (peer.getRegion() >= 0) {
+        if (peer.getRegion() >= 0 && peer.getRoundTripMillis() <= MedianClock.MAX_ROUND_TRIP_MILLIS) {
             components
                     .hybridClock
                     .getMedianClock()

@@ -1,5 +1,7 @@
 package io.domicile.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,20 @@ public final class IdempotencyKeys {
         byte[] spelling = new byte[computeMaxSpellingBytes(key.size())];
         int length = writeOtherSpelling(key.toByteArray(), 0, key.size(), spelling, 0);
         return length < 0 ? null : ByteString.copyFrom(spelling, 0, length);
+    }
+
+    /** Returns whether the ISO-8859-1 bytes of {@code key}, which HTTP libraries send in a header, are the UTF-8 of another key. */
+    public static boolean isAmbiguous(String key) {
+        if (key.chars().allMatch(character -> character < 0x80)) {
+            return false;
+        }
+        ByteString headerBytes = ByteString.copyFrom(key, ISO_8859_1);
+        return headerBytes.toString(ISO_8859_1).equals(key) && headerBytes.isValidUtf8();
+    }
+
+    public static String describeAmbiguity(String name) {
+        return "the ISO-8859-1 bytes of " + name
+                + ", which HTTP libraries send in a header, are the UTF-8 of another key; use an ASCII key";
     }
 
     /** Returns the space that {@link #writeOtherSpelling} may overwrite for a key of {@code keyBytes}. */

@@ -140,7 +140,7 @@ public final class CustomerCommand {
                     customer.id,
                     client -> new StartedMove(
                             client, client.purgeCustomer(customer.id, placement.createPlacementOptions())));
-            options.printStartedMove(console, started.source()::getMove, started.move());
+            options.printStartedMove(console, _ -> started.readMove(router), started.move());
         }
     }
 

@@ -4,11 +4,9 @@ import io.domicile.cli.connection.ConnectionOptions;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CheckedOptions;
 import io.domicile.cli.console.Console;
-import io.domicile.cli.operator.MoveCommand;
 import io.domicile.cli.operator.MoveOptions;
 import io.domicile.cli.transfer.CustomerIdFile;
 import io.domicile.client.Contents;
-import io.domicile.client.Move;
 import io.domicile.client.PlacementOptions;
 import io.domicile.protocol.Role;
 import java.io.IOException;
@@ -72,9 +70,9 @@ final class CustomerMoveCommand implements CheckedOptions {
                 StartedMove started = StartedMove.startAtSource(router, id, home, placementOptions);
                 options.printStartedMove(console, started.source()::getMove, started.move());
             } else {
-                // The key travels with the customer, so the jurisdiction that answers need not be the source.
-                Move move = router.route(id, client -> client.startMove(id, home, placementOptions));
-                options.printStartedMove(console, moveId -> MoveCommand.readMove(router, moveId), move);
+                StartedMove started = router.route(
+                        id, client -> new StartedMove(client, client.startMove(id, home, placementOptions)));
+                options.printStartedMove(console, _ -> started.readMove(router), started.move());
             }
         }
     }

@@ -155,6 +155,11 @@ public final class Peer {
         return clock.getNowMillis() - lastReplyMillis;
     }
 
+    /** Returns the round-trip time of the last heartbeat that the peer has answered, or 0 before the first. */
+    public long getRoundTripMillis() {
+        return lastReply.getRound() == 0 ? 0 : lastReplyMillis - lastReply.getSentAtMillis();
+    }
+
     /** Returns whether messages have recently passed in both directions. */
     public boolean isReachable() {
         return session != 0 && clock.getRecentMillis() - lastReplyMillis <= settings.supportMillis();

@@ -11,6 +11,9 @@ package io.domicile.core.time;
  * machine's monotonic clock has erred together with its wall clock.
  */
 public final class MedianClock {
+    /** A peer with a longer round trip must count as silent, since a queued sample looks like a slow clock. */
+    public static final long MAX_ROUND_TRIP_MILLIS = 500;
+
     static final long SAMPLE_LIFETIME_MILLIS = 2_000;
 
     /** Two clocks within this difference confirm each other. */

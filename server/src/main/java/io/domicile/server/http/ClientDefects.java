@@ -70,11 +70,13 @@ final class ClientDefects {
     /** Throws {@code invalid_argument} if the key may have lost characters, or is another key in a body. */
     static void checkIdempotencyKey(HttpHeaders headers) {
         String key = headers.get(KEY_HEADER, "");
-        if (!ByteString.copyFrom(key, ISO_8859_1).isValidUtf8()) {
+        ByteString keyBytes = ByteString.copyFrom(key, ISO_8859_1);
+        if (!keyBytes.isValidUtf8()) {
             throw reportInvalid("Idempotency-Key is not valid UTF-8; HTTP libraries send non-ASCII characters as"
                     + " ISO-8859-1, so use an ASCII key");
         }
         refuseReplacements(KEY_HEADER, key);
+        refuseAmbiguousKey(KEY_HEADER, keyBytes.toStringUtf8());
     }
 
     /** Throws {@code invalid_argument} unless a header can repeat {@code key}, that of a call in a batch. */
@@ -83,13 +85,7 @@ final class ClientDefects {
         if (key.chars().anyMatch(Character::isISOControl)) {
             throw reportInvalid("idempotency_key contains a control character, which an Idempotency-Key cannot repeat");
         }
-        ByteString headerBytes = ByteString.copyFrom(key, ISO_8859_1);
-        if (headerBytes.size() < ByteString.copyFromUtf8(key).size()
-                && headerBytes.toString(ISO_8859_1).equals(key)
-                && headerBytes.isValidUtf8()) {
-            throw reportInvalid("the ISO-8859-1 bytes of idempotency_key, which HTTP libraries send in a header, are"
-                    + " the UTF-8 of another key; use an ASCII key");
-        }
+        refuseAmbiguousKey("idempotency_key", key);
         checkQuotes("idempotency_key", ByteString.copyFromUtf8(key));
     }
 
@@ -97,6 +93,12 @@ final class ClientDefects {
         if (key.byteAt(0) == '"' && IdempotencyKeys.unquoteKey(key) == null) {
             throw reportInvalid("an " + name + " that starts with a quote must be one structured-field string"
                     + " (RFC 9651) without parameters");
+        }
+    }
+
+    private static void refuseAmbiguousKey(String name, String key) {
+        if (IdempotencyKeys.isAmbiguous(key)) {
+            throw reportInvalid(IdempotencyKeys.describeAmbiguity(name));
         }
     }
 

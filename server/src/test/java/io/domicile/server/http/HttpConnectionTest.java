@@ -430,6 +430,14 @@ class HttpConnectionTest {
     }
 
     @Test
+    void refusesAnIdempotencyKeyWhoseOtherEncodingIsAccepted() {
+        assertThat(sendKey("curl/8", new String("Zuschuß§12".getBytes(UTF_8), ISO_8859_1)))
+                .startsWith("HTTP/1.1 400")
+                .contains("ISO-8859-1");
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
     void acceptsAnEncodedQuestionMarkInAnIdempotencyKey() {
         sendKey("curl/8", "pay-%3F");
         assertThat(calls).hasSize(1);

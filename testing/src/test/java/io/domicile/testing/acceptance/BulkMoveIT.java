@@ -51,6 +51,47 @@ class BulkMoveIT {
                 .contains(altered.toString(), "1 of 4 receipts are invalid");
     }
 
+    @Test
+    void resumesWhileAThirdJurisdictionIsDown() throws IOException {
+        try (DomicileClient client = CLUSTER.openClient("eu-1")) {
+            client.asBlocking().createCustomer("eu:resumed", "eu-1");
+        }
+        Files.writeString(directory.resolve("ids"), "eu:resumed");
+        moveAll("us-1").requireSuccess();
+        Files.delete(listReceipts().getFirst());
+        List.of("br-1", "br-2", "br-3").forEach(region -> CLUSTER.runLocal("kill", region));
+
+        CommandResult repeat = moveAll("us-1");
+
+        CLUSTER.startAllNodes();
+        assertThat(repeat.requireSuccess().stdout()).contains("moved 1 of 1");
+    }
+
+    @Test
+    void repeatedPurgeWritesItsReceiptAfterAMove() {
+        try (DomicileClient client = CLUSTER.openClient("eu-1")) {
+            client.asBlocking().createCustomer("eu:purged", "eu-1");
+        }
+        CLUSTER.runCommand("customer", "purge", "eu:purged", "--yes", "--idempotency-key=purge-1", "--wait")
+                .requireSuccess();
+        CLUSTER.runCommand("customer", "move", "eu:purged", "--home=us-1", "--wait")
+                .requireSuccess();
+        Path receipt = directory.resolve("purge.json");
+
+        CLUSTER.runCommand(
+                        "customer",
+                        "purge",
+                        "eu:purged",
+                        "--yes",
+                        "--idempotency-key=purge-1",
+                        "--region=us-1",
+                        "--receipt=" + receipt)
+                .requireSuccess();
+
+        assertThat(CLUSTER.runCommand("receipt", "verify", receipt.toString()).stdout())
+                .contains("left no deleted or overwritten record in eu");
+    }
+
     private CommandResult moveAll(String home, String... options) {
         Stream<String> command = Stream.of(
                 "customer",

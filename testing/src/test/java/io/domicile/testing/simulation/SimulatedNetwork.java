@@ -28,6 +28,7 @@ final class SimulatedNetwork {
         final List<Runnable> retransmissions = new ArrayList<>();
         final List<Runnable> connectionRetransmissions = new ArrayList<>();
         int cutCount;
+        long queueingNanos;
 
         Link(long latencyNanos) {
             this.latencyNanos = latencyNanos;
@@ -100,6 +101,10 @@ final class SimulatedNetwork {
         }
     }
 
+    void setQueueingDelay(Machine from, Machine to, int delayMillis) {
+        links[from.id][to.id].queueingNanos = delayMillis * NANOS_PER_MILLI;
+    }
+
     void cutLink(Machine from, Machine to) {
         links[from.id][to.id].cutCount++;
     }
@@ -167,7 +172,7 @@ final class SimulatedNetwork {
     }
 
     private long drawDelayNanos(Link link, Noise noise) {
-        long delayNanos = link.latencyNanos + random.nextLong(link.latencyNanos / 2);
+        long delayNanos = link.latencyNanos + random.nextLong(link.latencyNanos / 2) + link.queueingNanos;
         return noise != null && drawChance(random, noise.delayProbability)
                 ? delayNanos + random.nextLong(noise.maxDelayMillis * NANOS_PER_MILLI)
                 : delayNanos;

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Deadlines while region 2 is down and one of the other two wall clocks is wrong. The customer's leader is in region 0. */
+/** Deadlines while region 2 is down or congested, and one of the other two wall clocks is wrong. The customer's leader is in region 0. */
 class TwoClocksTest {
     private static final long TOLERANCE_MILLIS = 1_000;
 
@@ -57,6 +57,21 @@ class TwoClocksTest {
             Response scan = ExpirySteps.sendRequest(script, ExpirySteps.createScan(script, "token"));
             KnownBugException.checkPromise(
                     () -> assertThat(scan.getScan().getRecordsList()).isEmpty());
+        });
+    }
+
+    @Test
+    void congestedLinkBesideSlowClockShortensNoTimeToLive() {
+        FaultScript.run(script -> {
+            Machine leader = script.getNode(EU, 0).machine;
+            leader.clock.stepWallClock(-120_000);
+            script.runForMillis(3_000);
+            for (int delayMillis = 100; delayMillis <= 1_400; delayMillis += 100) {
+                script.cluster.network.setQueueingDelay(script.getNode(EU, 2).machine, leader, delayMillis);
+                script.runForMillis(500);
+            }
+
+            assertTimeToLive(script);
         });
     }
 
