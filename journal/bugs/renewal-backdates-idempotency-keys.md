@@ -8,7 +8,8 @@
 each snapshot followed the previous chain's end. A renewal's time is inside that chain.
 
 **Fix.** `CustomerUpdate` stamps a snapshot's records whose version is later than the snapshot's with the time of the customer's present header. It does so in the agent, since the replica may run 0.4.0.
-A result that raises no version, such as a failed condition, can still be dated early. It has no effect that a seed could lack.
+That fix still dated a result early if its commit raised no version, on the wrong guess that such a result has no effect. A model that tested the rolling upgrade showed that a leader of 0.4.0
+stores a payment's key like that if the first part only reads: 72 of 2,403 retries replayed a payment that the seed lacked. A renewal's snapshot is now complete only at the customer's last commit of any kind.
 
 **Failed attempt.** The first fix omitted those records, since the changes would supply them. Seeds 670, 672, 674, 730 and 737 then lacked keys in the backup: a result without a
 write is stored with the version of the next write, so an earlier one looks the same as a later payment.

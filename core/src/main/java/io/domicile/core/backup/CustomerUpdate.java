@@ -154,7 +154,8 @@ final class CustomerUpdate {
      * which the snapshot's {@code complete_time} includes. It cannot be omitted: an earlier result without a write has such a version too.
      */
     private void addSnapshotVersions(ChangeEvent page) {
-        boolean hasLaterWrite = presentHeader.getVersion() > page.getVersion();
+        boolean hasLaterWrite =
+                presentHeader.getVersion() > page.getVersion() || page.getCompleteTime() > page.getTime();
         for (StoredRecord record : page.getMutationsList()) {
             boolean mayBeLater = hasLaterWrite && record.getVersion() > page.getVersion();
             addVersion(page, record, mayBeLater ? presentHeader.getCommitTime() : page.getTime());

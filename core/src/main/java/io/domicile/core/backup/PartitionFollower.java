@@ -231,7 +231,7 @@ final class PartitionFollower {
     }
 
     private void receiveRenewalPage(ChangePage page) {
-        storeCustomers(page, null);
+        storeCustomers(SnapshotRenewal.includePresentCommits(page), null);
         FeedWindow window = page.getWindow();
         Digest.joinHalves(window.getPostponedDigestsList()).forEach(this::addPostponedDigest);
         progress = progress.toBuilder()

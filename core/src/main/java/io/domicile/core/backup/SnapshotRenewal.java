@@ -1,8 +1,12 @@
 package io.domicile.core.backup;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.PartitionProgress;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The part of a {@link PartitionProgress} that tracks one new snapshot of each customer. The nodes of release 0.4.0 could skip
@@ -37,5 +41,25 @@ final class SnapshotRenewal {
                 .clearRenewalPosition()
                 .setUnprovenTime(Math.max(progress.getPosition().getFromTime(), progress.getCompleteTime()))
                 .build();
+    }
+
+    /**
+     * Returns {@code page} with snapshots that are complete only at the last commit of their customers. A node considers only commits that
+     * raise the version, but a leader of release 0.4.0 stores the key of a payment without one if the first part only reads.
+     */
+    static ChangePage includePresentCommits(ChangePage page) {
+        Map<Digest, Long> commitTimes = page.getHeadersList().stream()
+                .collect(Collectors.toMap(
+                        CustomerUpdate::getDigest,
+                        customer -> customer.getHeader().getCommitTime(),
+                        Math::max));
+        ChangePage.Builder result = page.toBuilder();
+        for (ChangeEvent.Builder event : result.getEventsBuilderList()) {
+            if (!event.getCustomerId().isEmpty()) {
+                long commitTime = commitTimes.getOrDefault(new Digest(event.getDigestHigh(), event.getDigestLow()), 0L);
+                event.setCompleteTime(Math.max(event.getCompleteTime(), commitTime));
+            }
+        }
+        return result.build();
     }
 }

@@ -306,8 +306,10 @@ class BackupHistoryTest {
         });
     }
 
-    @Test
-    void renewalGivesNoEarlierStateTheKeyOfALaterPayment() {
+    /** A declined write raises no version, like the part that only reads at a leader of release 0.4.0. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void renewalGivesNoEarlierStateTheKeyOfALaterPayment(boolean raisesVersion) {
         runWithoutChecker((script, agent) -> {
             script.initializeCustomer();
             awaitNewRestorePoint(script, agent);
@@ -330,10 +332,10 @@ class BackupHistoryTest {
             agent.holdsPagesWithEvents = true;
             agent.start();
             script.waitUntil(() -> !agent.heldPages.isEmpty());
-            script.call(
-                    EU,
-                    new KeyedRequests(Markers.createContentsMarker(0), () -> 0)
-                            .addKey(script.createPut("payment", "made")));
+            Request payment =
+                    script.createTransaction(script.createOperation(OperationType.OPERATION_TYPE_PUT, "payment")
+                            .setIfPresent(!raisesVersion));
+            script.call(EU, new KeyedRequests(Markers.createContentsMarker(0), () -> 0).addKey(payment));
             script.runForMillis(100);
 
             releasePages(agent);

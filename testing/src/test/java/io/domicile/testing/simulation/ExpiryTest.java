@@ -223,7 +223,18 @@ class ExpiryTest {
                     default -> getRecord(key);
                 }
             }
+            getRecordBetweenSweeps();
             moveAndAwaitDeletion();
+        }
+
+        /** The sweeper pauses after its pass for the first record, so only the request can delete the second. */
+        private void getRecordBetweenSweeps() {
+            script.runForMillis(4_000);
+            putRecord("first", 1);
+            script.runForMillis(200);
+            putRecord("second", 1);
+            script.runForMillis(1_050 + SKEW_MILLIS);
+            getRecord("second");
         }
 
         /** No request reads the record, so only the header tells the destination of it. */
