@@ -231,9 +231,9 @@ class ExpiryTest {
         private void getRecordBetweenSweeps() {
             script.runForMillis(4_000);
             putRecord("first", 1);
-            script.runForMillis(200);
+            script.runForMillis(100);
             putRecord("second", 1);
-            script.runForMillis(1_050 + SKEW_MILLIS);
+            script.runForMillis(1_010 + SKEW_MILLIS);
             getRecord("second");
         }
 
