@@ -59,6 +59,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 - [Recovery after two regions lose state](region-recovery.md)
 - [A recovery refuses to guess the lost history](recovery-attestation.md)
+- [No service before the search for partial transactions](transaction-search.md)
 - [Quarantine](quarantine.md)
 - [The runbook, carried out](runbook.md)
 - [Backups](backups.md)

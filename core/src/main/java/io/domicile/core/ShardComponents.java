@@ -65,6 +65,7 @@ import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.scrub.Scrubber;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.MedianClock;
+import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -155,7 +156,8 @@ final class ShardComponents {
                 store,
                 steadyClock,
                 hybridClock,
-                () -> localShard.getJurisdiction().feedRetentionSeconds());
+                () -> localShard.getJurisdiction().feedRetentionSeconds(),
+                incarnations::isSearchPending);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
@@ -227,7 +229,7 @@ final class ShardComponents {
                 bootstrap::isDiskReplaced,
                 callbacks::distrustDisk);
         moveDriver = createMoveDriver(network, volume, signer, router);
-        locator = new Locator(localShard, settings, clock, random, border);
+        locator = new Locator(localShard, settings, clock, random, border, new LinkReader(store, incarnations));
         recovery = createRecoveryCoordinator(random);
         borderInbox = new BorderInbox(
                 settings,

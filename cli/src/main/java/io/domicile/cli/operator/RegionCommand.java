@@ -114,6 +114,12 @@ public final class RegionCommand {
                                     + " Required if no jurisdiction is intact. The audit log records it.")
                     @Nullable
                     Integer highestRecovery,
+            @Option(
+                            names = "--accept-partial-transactions",
+                            description =
+                                    "Proceed although the disks' ages differ by more than 20 hours, so that half of"
+                                            + " an older transaction across customers can be served.")
+                    boolean acceptsPartialTransactions,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (Router router = connection.connect(Role.ADMIN)) {
@@ -126,7 +132,7 @@ public final class RegionCommand {
             for (Path path : requireNonNullElse(auditLogs, List.<Path>of())) {
                 evidence.readAuditLogs(path);
             }
-            RegionRecovery recovery = new RegionRecovery(router, console, location);
+            RegionRecovery recovery = new RegionRecovery(router, console, location, acceptsPartialTransactions);
             Attestation attestation = new Attestation(
                     highestRecovery == null ? OptionalInt.empty() : OptionalInt.of(highestRecovery),
                     receipts != null || auditLogs != null,
@@ -154,6 +160,7 @@ public final class RegionCommand {
                         "jurisdiction %s serves, and has %d quarantined customers; see 'customer list --quarantined'"
                                 .formatted(reported.jurisdiction(), quarantinedCount));
             }
+            reported.search().requireAllChecked();
         }
     }
 

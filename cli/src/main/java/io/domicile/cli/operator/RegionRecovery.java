@@ -14,6 +14,7 @@ import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.core.recovery.SearchPlanner;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
@@ -21,16 +22,18 @@ import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.HoldState;
+import io.domicile.protocol.wire.SearchState;
 import io.domicile.server.admin.DiskState;
 import io.domicile.server.admin.JurisdictionHealth;
 import io.domicile.server.admin.NodeHealth;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One run of {@code region recover}. Repeating an interrupted run completes it. */
@@ -40,16 +43,11 @@ final class RegionRecovery {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_FAILED_ORDER_COUNT = 10;
 
-    /** Covers the differences between the nodes' clocks. */
-    private static final Duration CHECK_MARGIN = Duration.ofMinutes(1);
-
-    /** The link of an older transaction may have expired at one of its customers, which would look like a loss. */
-    private static final Duration MAX_CHECKED_DURATION = Duration.ofMillis(Limits.LINK_RETENTION_MILLIS * 5 / 6);
-
     private final Router router;
     private final Console console;
     private final Topology.Location survivor;
     private final String jurisdiction;
+    private final boolean acceptsPartialTransactions;
     private int failedOrderCount;
 
     /**
@@ -65,7 +63,7 @@ final class RegionRecovery {
      * @param uncertainErasures the digests of customers whose erasure was ordered with an unknown outcome
      * @param unrepeatedErasures the digests of erased customers whom another jurisdiction has restored
      * @param rolledBackCustomers the digests of customers who are served from their newest intact copy
-     * @param partialTransactions the transactions across customers of which only some parts survive
+     * @param search the transactions across customers of which only some parts survive
      * @param disksToRetire the disks for whose retirement moves and erasures wait
      */
     record Result(
@@ -81,7 +79,7 @@ final class RegionRecovery {
             List<String> uncertainErasures,
             List<String> unrepeatedErasures,
             List<String> rolledBackCustomers,
-            List<TransactionCheck.Finding> partialTransactions,
+            @JsonUnwrapped TransactionCheck.Result search,
             List<DiskState> disksToRetire) {
         String formatText() {
             if (preview) {
@@ -93,7 +91,7 @@ final class RegionRecovery {
             } else {
                 addOutcome(lines);
             }
-            partialTransactions.forEach(finding -> lines.add(finding.formatLine()));
+            lines.addAll(search.formatLines());
             lines.addAll(quarantine.formatLines());
             if (!disksToRetire.isEmpty()) {
                 lines.add("Moves and erasures wait for the following disks. An id of zeros, or one that starts with f,"
@@ -125,7 +123,8 @@ final class RegionRecovery {
         }
     }
 
-    RegionRecovery(Router router, Console console, Topology.Location survivor) {
+    RegionRecovery(Router router, Console console, Topology.Location survivor, boolean acceptsPartialTransactions) {
+        this.acceptsPartialTransactions = acceptsPartialTransactions;
         this.router = router;
         this.console = console;
         this.survivor = survivor;
@@ -145,15 +144,24 @@ final class RegionRecovery {
 
     /** Returns the outcome of the last recovery of a serving jurisdiction. Its incarnation is 0 if there was none. */
     Result readLastRecovery(RecoveryEvidence evidence) {
-        return readLastRecovery(evidence, List.of());
+        return readLastRecovery(evidence, TransactionCheck.Result.EMPTY);
     }
 
-    /** Runs the step that follows the nodes' part of an interrupted recovery. The time of the loss is no longer known. */
+    /** Repeats the search of an interrupted recovery, whose findings no run has printed. */
     Result finishLastRecovery(RecoveryEvidence evidence) {
-        return readLastRecovery(evidence, checkTransactions(Instant.now().minus(MAX_CHECKED_DURATION)));
+        List<RecoveryProcedure.Report> reports =
+                JurisdictionHealth.listAnswers(router.getTopology(), fetchReports(router.getClient(jurisdiction)));
+        // Release 0.4.0 stores neither the start of its search nor that it has ended.
+        long earliestTime =
+                TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - Limits.MIN_LINK_LIFETIME_MICROS;
+        return readLastRecovery(
+                evidence,
+                SearchPlanner.findCurrentSearch(reports)
+                        .map(search -> checkTransactions(search.getStartTime(), false))
+                        .orElseGet(() -> checkTransactions(earliestTime, true)));
     }
 
-    private Result readLastRecovery(RecoveryEvidence evidence, List<TransactionCheck.Finding> partialTransactions) {
+    private Result readLastRecovery(RecoveryEvidence evidence, TransactionCheck.Result search) {
         List<ShardReport> answers = router.getClient(jurisdiction).asBlocking().getShardReports();
         List<RecoveryProcedure.Report> reports = JurisdictionHealth.listAnswers(router.getTopology(), answers);
         RecoveryProcedure run = RecoveryProcedure.readFinishedRun(reports);
@@ -174,7 +182,7 @@ final class RegionRecovery {
                 listUncertainErasures(evidence),
                 run.listUnrepeatedErasures(),
                 run.listRolledBackCustomers(),
-                partialTransactions,
+                search,
                 DiskState.listDisksToRetire(router.getTopology(), answers));
     }
 
@@ -197,8 +205,19 @@ final class RegionRecovery {
                     List.of(),
                     List.of(),
                     List.of(),
-                    List.of(),
+                    TransactionCheck.Result.EMPTY,
                     DiskState.listDisksToRetire(router.getTopology(), current.reports()));
+        }
+        List<RecoveryProcedure.Report> answers =
+                JurisdictionHealth.listAnswers(router.getTopology(), current.reports());
+        Optional<SearchState> pendingSearch = SearchPlanner.findPendingSearch(answers);
+        if (pendingSearch.isPresent() && !RecoveryProcedure.isNeeded(router.getTopology(), answers)) {
+            return acceptsDataLoss
+                    ? readLastRecovery(evidence, finishSearch(pendingSearch.get()))
+                    : createPreview(
+                            List.of(),
+                            "An earlier run was interrupted before the end of its search for partial transactions.",
+                            null);
         }
         List<RecoveryProcedure.Report> reports = requireAllNodes(current.reports());
         requireRecoveryNeeded(reports);
@@ -230,21 +249,7 @@ final class RegionRecovery {
                         : "\nIn the partition that has lost most, the newest surviving write is from " + newestWriteAt
                                 + ".");
         if (!acceptsDataLoss) {
-            return new Result(
-                    jurisdiction,
-                    true,
-                    nodeNames,
-                    possibleLoss,
-                    newestWriteAt,
-                    0,
-                    0,
-                    0,
-                    QuarantineSummary.summarizeReports(List.of()),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of());
+            return createPreview(nodeNames, possibleLoss, newestWriteAt);
         }
         console.printProgress(possibleLoss);
         RecoveryProcedure procedure = new RecoveryProcedure(
@@ -259,9 +264,11 @@ final class RegionRecovery {
         procedure.addHoldStates(holdStates);
         procedure.addErasures(evidence.listErasureIds(erased), evidence.listErasureIds(erasedAbroad));
         procedure.addRevokedUsers(evidence.listRevokedUsers());
-        Instant checkStart = computeCheckStart(reports);
+        if (acceptsPartialTransactions) {
+            procedure.acceptPartialTransactions();
+        }
         runProcedure(procedure, current.reports());
-        List<TransactionCheck.Finding> partialTransactions = checkTransactions(checkStart);
+        TransactionCheck.Result search = finishSearch(procedure.getSearch());
         List<ShardReport> finalReports = fetchReports(router.getClient(jurisdiction));
         return new Result(
                 jurisdiction,
@@ -280,28 +287,46 @@ final class RegionRecovery {
                 listUncertainErasures(evidence),
                 procedure.listUnrepeatedErasures(),
                 procedure.listRolledBackCustomers(),
-                partialTransactions,
+                search,
                 DiskState.listDisksToRetire(router.getTopology(), finalReports));
     }
 
-    private Instant computeCheckStart(List<RecoveryProcedure.Report> reports) {
-        Instant earliest = reports.stream()
-                .map(report ->
-                        Instant.ofEpochMilli(report.status().getRecovery().getNewestWriteMillis()))
-                .filter(Instant.EPOCH::isBefore)
-                .max(Instant::compareTo)
-                .orElseGet(Instant::now)
-                .minus(MAX_CHECKED_DURATION);
-        return RecoveryProcedure.findNewestWriteTime(router.getTopology(), reports)
-                .map(time -> time.minus(CHECK_MARGIN))
-                .filter(earliest::isBefore)
-                .orElse(earliest);
+    private Result createPreview(List<String> nodeNames, String possibleLoss, @Nullable String newestWriteAt) {
+        return new Result(
+                jurisdiction,
+                true,
+                nodeNames,
+                possibleLoss,
+                newestWriteAt,
+                0,
+                0,
+                0,
+                QuarantineSummary.summarizeReports(List.of()),
+                List.of(),
+                List.of(),
+                List.of(),
+                TransactionCheck.Result.EMPTY,
+                List.of());
     }
 
-    private List<TransactionCheck.Finding> checkTransactions(Instant since) {
-        Instant start = since.truncatedTo(ChronoUnit.SECONDS);
-        console.printProgress("running 'transaction check --quarantine --since " + start + "'");
-        return new TransactionCheck(router.getClient(jurisdiction), console).checkTransactions(start, true);
+    /** Runs {@code search}, and then lets the shards serve. One that is down learns the end from its peers. */
+    private TransactionCheck.Result finishSearch(SearchState search) {
+        TransactionCheck.Result result = checkTransactions(search.getStartTime(), true);
+        DomicileClient client = router.getClient(jurisdiction);
+        while (SearchPlanner.findPendingSearch(JurisdictionHealth.listAnswers(
+                        router.getTopology(), client.asBlocking().getShardReports()))
+                .filter(pending -> pending.getIncarnation() <= search.getIncarnation())
+                .isPresent()) {
+            sendOrder(client, SearchPlanner.createEndOrder(search));
+            Polling.sleep(POLL_INTERVAL);
+        }
+        return result;
+    }
+
+    private TransactionCheck.Result checkTransactions(long startTime, boolean quarantines) {
+        console.printProgress("running 'transaction check%s --since %s'"
+                .formatted(quarantines ? " --quarantine" : "", TransactionCheck.formatTime(startTime)));
+        return new TransactionCheck(router.getClient(jurisdiction), console).checkTransactions(startTime, quarantines);
     }
 
     private static List<String> listUncertainErasures(RecoveryEvidence evidence) {
@@ -319,7 +344,7 @@ final class RegionRecovery {
         });
     }
 
-    /** Returns when every group serves. */
+    /** Returns when every group has a leader that has reconciled it. */
     private void runProcedure(RecoveryProcedure procedure, List<ShardReport> firstReports) {
         DomicileClient client = router.getClient(jurisdiction);
         ProgressThrottle progress = new ProgressThrottle(console::printProgress);
@@ -336,7 +361,7 @@ final class RegionRecovery {
             boolean isMapPublished = reports.stream()
                     .allMatch(report -> report.status().getRecovery().getMapVersion()
                             >= MapRanges.getFirstVersion(procedure.getIncarnation()));
-            if (order == null && isServing(health) && isMapPublished) {
+            if (order == null && health.hasAllLeaders() && isMapPublished) {
                 return;
             }
             Set<String> awaited = procedure.listAwaitedJurisdictions(reports);

@@ -8,8 +8,8 @@ import io.domicile.cli.console.HybridTimeConverter;
 import io.domicile.protocol.Role;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,8 +18,6 @@ import picocli.CommandLine.Option;
 @Command(name = "transaction", description = "Check transactions across customers after a recovery.")
 public final class TransactionAuditCommand {
     private final Console console;
-
-    record Result(List<TransactionCheck.Finding> partialTransactions) {}
 
     public TransactionAuditCommand(Console console) {
         this.console = console;
@@ -44,17 +42,19 @@ public final class TransactionAuditCommand {
                 !since.isBefore(Instant.EPOCH) && !since.isAfter(Instant.now()),
                 "--since must be between 1970 and now");
         try (Router router = connection.connect(Role.ADMIN)) {
-            List<TransactionCheck.Finding> findings = router.listSelectedJurisdictions().stream()
-                    .flatMap(name -> new TransactionCheck(router.getClient(name), console)
-                            .checkTransactions(since, quarantines).stream())
-                    .toList();
+            TransactionCheck.Result result = router.listSelectedJurisdictions().stream()
+                    .map(name -> new TransactionCheck(router.getClient(name), console)
+                            .checkTransactions(sinceMicros, quarantines))
+                    .reduce(TransactionCheck.Result.EMPTY, TransactionCheck.Result::mergeWith);
             console.printResult(
-                    new Result(findings),
-                    () -> findings.isEmpty()
-                            ? "No partial transaction was found."
-                            : findings.stream()
-                                    .map(TransactionCheck.Finding::formatLine)
-                                    .collect(Collectors.joining("\n")));
+                    result,
+                    () -> Stream.concat(
+                                    result.partialTransactions().isEmpty()
+                                            ? Stream.of("No partial transaction was found.")
+                                            : Stream.empty(),
+                                    result.formatLines().stream())
+                            .collect(Collectors.joining("\n")));
+            result.requireAllChecked();
         }
     }
 }

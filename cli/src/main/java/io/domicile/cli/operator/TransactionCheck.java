@@ -1,41 +1,29 @@
 package io.domicile.cli.operator;
 
+import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.ProgressThrottle;
-import io.domicile.client.CustomerPage;
-import io.domicile.client.CustomerQuery;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
-import io.domicile.client.ErrorCode;
-import io.domicile.client.ListSlice;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.internal.TransactionAuditor;
-import io.domicile.client.internal.TransactionAuditor.PartialTransaction;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Limits;
-import io.domicile.protocol.wire.LinkPage;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Searches all customers of a recovered jurisdiction for the transactions of which only some parts have survived. */
 final class TransactionCheck {
-    /** Each customer can have 512 links in flight, which must stay below the client's limit of requests. */
-    private static final int CUSTOMERS_PER_BATCH = 128;
-
     private static final int MAX_RETRY_COUNT = 20;
     private static final long RETRY_DELAY_MILLIS = 200;
 
@@ -52,80 +40,105 @@ final class TransactionCheck {
         }
     }
 
+    /**
+     * The outcome of a search.
+     *
+     * @param partialTransactions oldest first within each jurisdiction
+     * @param uncheckedCustomers the digests of those who have left, and whose links could not all be read
+     * @param erasedCustomers the digests of those who were erased in the searched time
+     */
+    record Result(List<Finding> partialTransactions, List<String> uncheckedCustomers, List<String> erasedCustomers) {
+        static final Result EMPTY = new Result(List.of(), List.of(), List.of());
+
+        Result mergeWith(Result other) {
+            return new Result(
+                    concatenateLists(partialTransactions, other.partialTransactions),
+                    concatenateLists(uncheckedCustomers, other.uncheckedCustomers),
+                    concatenateLists(erasedCustomers, other.erasedCustomers));
+        }
+
+        List<String> formatLines() {
+            List<String> lines = new ArrayList<>();
+            partialTransactions.forEach(finding -> lines.add(finding.formatLine()));
+            uncheckedCustomers.forEach(
+                    digest -> lines.add(
+                            "Unchecked: customer " + digest
+                                    + " has left, and its jurisdiction cannot list all its transactions. A counterpart here may lack its part."));
+            erasedCustomers.forEach(digest -> lines.add("Erased: customer " + digest
+                    + " was erased in the searched time, so a counterpart's lost part cannot be found."));
+            return lines;
+        }
+
+        void requireAllChecked() {
+            if (!uncheckedCustomers.isEmpty()) {
+                throw new CommandException(
+                        "customers_unchecked",
+                        ("the transactions of %d customers who have left are unchecked; run 'transaction check' once they have"
+                                        + " arrived, are intact and their nodes are upgraded, or else compare their records with their counterparts'")
+                                .formatted(uncheckedCustomers.size()));
+            }
+        }
+
+        private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+            return Stream.concat(first.stream(), second.stream()).toList();
+        }
+    }
+
     private final DomicileClient client;
-    private final TransactionAuditor auditor;
     private final ProgressThrottle progress;
 
     TransactionCheck(DomicileClient client, Console console) {
         this.client = client;
-        auditor = new TransactionAuditor(client.getJurisdiction(), request -> sendStep(request, MAX_RETRY_COUNT));
         progress = new ProgressThrottle(console::printProgress);
     }
 
-    /** Returns the partial transactions that were decided after {@code since}, oldest first. */
-    List<Finding> checkTransactions(Instant since, boolean quarantines) {
-        long afterTime = ChronoUnit.MICROS.between(Instant.EPOCH, since);
-        Set<PartialTransaction> found = new LinkedHashSet<>();
-        for (boolean listsQuarantined : List.of(false, true)) {
-            checkCustomers(
-                    new CustomerQuery(Limits.MAX_HTTP_LISTED_CUSTOMERS, ListSlice.ALL, listsQuarantined, ""),
-                    afterTime,
-                    found);
-        }
-        if (quarantines) {
-            runInBatches(
-                    found.stream().flatMap(each -> each.customers().stream()).distinct(),
-                    auditor::quarantineCustomer,
-                    _ -> {});
-        }
-        return found.stream()
-                .sorted(Comparator.comparingLong(PartialTransaction::decisionTime))
-                .map(each -> new Finding(
-                        Instant.EPOCH
-                                .plus(each.decisionTime(), ChronoUnit.MICROS)
-                                .toString(),
-                        each.customers().stream().map(Digest::toString).toList(),
-                        each.missingCustomers().stream().map(Digest::toString).toList()))
-                .toList();
+    /** Searches the transactions that were decided after {@code startTime}, in microseconds. */
+    Result checkTransactions(long startTime, boolean quarantines) {
+        AtomicLong customerCount = new AtomicLong();
+        TransactionAuditor.Result result = new TransactionAuditor(
+                        client.getTopology(),
+                        client.getJurisdiction(),
+                        startTime,
+                        request -> sendStep(request, MAX_RETRY_COUNT))
+                .searchJurisdiction(quarantines, pageSize -> {
+                    String message = "checked the transactions of " + customerCount.addAndGet(pageSize) + " customers";
+                    progress.reportProgress(() -> message);
+                })
+                .join();
+        return new Result(
+                result.partialTransactions().stream()
+                        .map(each -> new Finding(
+                                formatTime(each.decisionTime()),
+                                formatDigests(each.customers()),
+                                formatDigests(each.missingCustomers())))
+                        .toList(),
+                formatDigests(result.uncheckedCustomers()),
+                formatDigests(result.erasedCustomers()));
     }
 
-    private void checkCustomers(CustomerQuery first, long afterTime, Set<PartialTransaction> found) {
-        long customerCount = 0;
-        for (Optional<CustomerQuery> query = Optional.of(first); query.isPresent(); ) {
-            CustomerPage page = OperatorCalls.listDigests(client, query.get());
-            runInBatches(
-                    page.customers().stream().map(CustomerPage.Entry::digest),
-                    digest -> auditor.checkCustomer(digest, afterTime),
-                    found::addAll);
-            customerCount += page.customers().size();
-            String message = "checked the transactions of " + customerCount + " customers";
-            progress.reportProgress(() -> message);
-            query = page.nextQuery();
-        }
+    static String formatTime(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
     }
 
-    private static <T> void runInBatches(
-            Stream<Digest> digests, Function<Digest, CompletableFuture<T>> starter, Consumer<T> onResult) {
-        digests.gather(Gatherers.windowFixed(CUSTOMERS_PER_BATCH))
-                .forEach(batch ->
-                        batch.stream().map(starter).toList().forEach(future -> onResult.accept(future.join())));
+    private static List<String> formatDigests(List<Digest> digests) {
+        return digests.stream().map(Digest::toString).toList();
     }
 
-    private CompletableFuture<LinkPage> sendStep(Request request, int retryCount) {
-        return OperatorCalls.sendRequest(client, request)
-                .thenApply(Response::getLinkPage)
-                .exceptionallyCompose(error -> {
-                    if (error.getCause() instanceof DomicileException failure) {
-                        if (failure.getCode() == ErrorCode.RECORDS_DAMAGED) {
-                            return CompletableFuture.completedFuture(LinkPage.getDefaultInstance());
-                        } else if (failure.isRetryable() && retryCount > 0) {
-                            Executor delayed =
-                                    CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-                            return CompletableFuture.completedFuture(request)
-                                    .thenComposeAsync(_ -> sendStep(request, retryCount - 1), delayed);
-                        }
-                    }
-                    return CompletableFuture.failedFuture(error);
-                });
+    private CompletableFuture<Response> sendStep(Request request, int retryCount) {
+        return OperatorCalls.sendRequest(client, request).exceptionallyCompose(error -> {
+            if ((error instanceof CompletionException ? error.getCause() : error)
+                    instanceof DomicileException failure) {
+                Failure answer = OperatorCalls.getFailure(failure);
+                if (TransactionAuditor.isFinalFailure(request, answer.getCode())) {
+                    return CompletableFuture.completedFuture(
+                            Response.newBuilder().setFailure(answer).build());
+                } else if (failure.isRetryable() && retryCount > 0) {
+                    Executor delayed = CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                    return CompletableFuture.completedFuture(request)
+                            .thenComposeAsync(_ -> sendStep(request, retryCount - 1), delayed);
+                }
+            }
+            return CompletableFuture.failedFuture(error);
+        });
     }
 }

@@ -1,22 +1,38 @@
 package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerListEntry;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.LinkPage;
+import io.domicile.protocol.wire.ListCustomers;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.protocol.wire.TransactionLink;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the transactions across customers of which a recovery has kept only some parts. Each part that has survived names its
- * counterparts in a link, and they must have the same link. Thread-safe.
+ * One search for the transactions across customers of which a recovery has kept only some parts. Each part that has survived names its
+ * counterparts in a link, and they must have the same link. Its stages run on any thread.
  */
 public final class TransactionAuditor {
+    /** Each customer can have 512 links in flight, which must stay below the client's limit of requests. */
+    private static final int CUSTOMERS_PER_BATCH = 128;
+
+    /** The client repeats a request until its timeout. A customer who is still moving after this many has no reachable home. */
+    private static final int MAX_MOVING_ATTEMPT_COUNT = 3;
+
     /**
      * A transaction that is applied at one customer and missing at others. Each surviving part yields an equal result.
      *
@@ -25,71 +41,193 @@ public final class TransactionAuditor {
      */
     public record PartialTransaction(long decisionTime, List<Digest> customers, List<Digest> missingCustomers) {}
 
-    private final String jurisdiction;
-    private final Function<Request, CompletableFuture<LinkPage>> sender;
+    /**
+     * What a search has found.
+     *
+     * @param partialTransactions oldest first
+     * @param uncheckedCustomers those who have left, and whose links could not all be read
+     * @param erasedCustomers those who were erased since the start time, with their parts and links
+     */
+    public record Result(
+            List<PartialTransaction> partialTransactions,
+            List<Digest> uncheckedCustomers,
+            List<Digest> erasedCustomers) {}
 
-    /** For a customer who is damaged on every replica, {@code sender} returns an empty page. */
-    public TransactionAuditor(String jurisdiction, Function<Request, CompletableFuture<LinkPage>> sender) {
+    private final Topology topology;
+    private final String jurisdiction;
+    private final long startTime;
+    private final Function<Request, CompletableFuture<Response>> sender;
+    private final Set<PartialTransaction> partialTransactions = ConcurrentHashMap.newKeySet();
+    private final Set<Digest> uncheckedCustomers = new ConcurrentSkipListSet<>();
+    private final Set<Digest> erasedCustomers = new ConcurrentSkipListSet<>();
+
+    /**
+     * Covers the transactions that were decided after {@code startTime}, in microseconds. For any failure that is not
+     * {@link #isFinalFailure}, {@code sender} repeats the request or fails its future.
+     */
+    public TransactionAuditor(
+            Topology topology,
+            String jurisdiction,
+            long startTime,
+            Function<Request, CompletableFuture<Response>> sender) {
+        this.topology = topology;
         this.jurisdiction = jurisdiction;
+        this.startTime = startTime;
         this.sender = sender;
     }
 
-    /** Returns the partial transactions that {@code digest} has applied after {@code afterTime}, in microseconds. */
-    public CompletableFuture<List<PartialTransaction>> checkCustomer(Digest digest, long afterTime) {
-        return checkPages(digest, afterTime, new ArrayList<>());
+    /** Returns whether the search continues after an answer to {@code request} with {@code code}. */
+    public static boolean isFinalFailure(Request request, FailureCode code) {
+        return request.hasTransactionAudit()
+                && (code == FailureCode.FAILURE_CODE_RECORDS_DAMAGED
+                        || (code == FailureCode.FAILURE_CODE_MOVING
+                                && request.getTransactionAudit().hasListLinks()));
     }
 
-    public CompletableFuture<LinkPage> quarantineCustomer(Digest digest) {
-        return sendStep(digest, TransactionAudit.newBuilder().setQuarantine(true));
+    /**
+     * Checks the residents, and the customers who may have left since the start time. Call it once.
+     *
+     * @param quarantines it then quarantines the residents who have taken part in a partial transaction
+     * @param progressListener receives the number of customers in each page that has been checked
+     */
+    public CompletableFuture<Result> searchJurisdiction(boolean quarantines, IntConsumer progressListener) {
+        return checkCustomers(Digest.MIN, progressListener).thenCompose(done -> {
+            List<PartialTransaction> found = partialTransactions.stream()
+                    .sorted(Comparator.comparingLong(PartialTransaction::decisionTime))
+                    .toList();
+            List<Digest> marked = found.stream()
+                    .flatMap(each -> quarantines ? each.customers().stream() : Stream.empty())
+                    .distinct()
+                    .toList();
+            return runInBatches(
+                            marked,
+                            digest -> sendStep(
+                                    digest, TransactionAudit.newBuilder().setQuarantine(true)))
+                    .thenApply(committed ->
+                            new Result(found, List.copyOf(uncheckedCustomers), List.copyOf(erasedCustomers)));
+        });
     }
 
-    private CompletableFuture<List<PartialTransaction>> checkPages(
-            Digest digest, long afterTime, List<PartialTransaction> found) {
+    private CompletableFuture<Void> checkCustomers(Digest first, IntConsumer progressListener) {
+        Digest last = topology.getLastDigest(topology.partitionCount() - 1);
+        ListCustomers command = ListCustomers.newBuilder()
+                .setLastDigestHigh(last.high())
+                .setLastDigestLow(last.low())
+                .setLimit(Limits.MAX_HTTP_LISTED_CUSTOMERS)
+                .setOmitsIds(true)
+                .setDepartedAfterTime(startTime)
+                .build();
+        // No caller waits for a page, so its clock stands still.
+        return new ListCollector(
+                        topology,
+                        command,
+                        request -> sendRequest(request).thenApply(Response::getCustomerList),
+                        () -> 0)
+                .collectPage(first)
+                .thenCompose(page -> runInBatches(
+                                page.entries().stream()
+                                        .map(TransactionAuditor::getDigest)
+                                        .toList(),
+                                digest -> checkLinks(digest, startTime, 1))
+                        .thenCompose(done -> {
+                            progressListener.accept(page.entries().size());
+                            Digest next = page.next();
+                            return next == null
+                                    ? CompletableFuture.completedFuture(null)
+                                    : checkCustomers(next, progressListener);
+                        }));
+    }
+
+    private static Digest getDigest(CustomerListEntry entry) {
+        return new Digest(entry.getDigestHigh(), entry.getDigestLow());
+    }
+
+    private static CompletableFuture<Void> runInBatches(
+            List<Digest> digests, Function<Digest, CompletableFuture<?>> starter) {
+        CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
+        for (int start = 0; start < digests.size(); start += CUSTOMERS_PER_BATCH) {
+            List<Digest> batch = digests.subList(start, Math.min(digests.size(), start + CUSTOMERS_PER_BATCH));
+            chain = chain.thenCompose(done -> awaitAll(batch.stream().map(starter)));
+        }
+        return chain;
+    }
+
+    /** A customer who is damaged on every replica has no links, and serves no part. */
+    private CompletableFuture<Void> checkLinks(Digest digest, long afterTime, int attemptCount) {
         return sendStep(digest, TransactionAudit.newBuilder().setListLinks(afterTime))
-                .thenCompose(page -> {
-                    List<CompletableFuture<PartialTransaction>> checks = page.getLinksList().stream()
-                            .map(link -> checkLink(digest, link))
-                            .toList();
-                    return collectResults(checks).thenCompose(results -> {
-                        results.stream()
-                                .filter(result -> !result.missingCustomers().isEmpty())
-                                .forEach(found::add);
-                        return page.getNextAfterTime() == 0
-                                ? CompletableFuture.completedFuture(found)
-                                : checkPages(digest, page.getNextAfterTime(), found);
-                    });
+                .thenCompose(response -> {
+                    boolean isMoving = response.getFailure().getCode() == FailureCode.FAILURE_CODE_MOVING;
+                    if (isMoving && attemptCount < MAX_MOVING_ATTEMPT_COUNT) {
+                        return checkLinks(digest, afterTime, attemptCount + 1);
+                    }
+                    LinkPage page = response.getLinkPage();
+                    if (isMoving || page.getIsIncomplete()) {
+                        uncheckedCustomers.add(digest);
+                    } else if (page.getIsErased()) {
+                        erasedCustomers.add(digest);
+                    }
+                    return awaitAll(page.getLinksList().stream().map(link -> checkLink(digest, link)))
+                            .thenCompose(done -> page.getNextAfterTime() == 0
+                                    ? CompletableFuture.completedFuture(null)
+                                    : checkLinks(digest, page.getNextAfterTime(), 1));
                 });
     }
 
-    private CompletableFuture<PartialTransaction> checkLink(Digest digest, TransactionLink link) {
+    private CompletableFuture<Void> checkLink(Digest digest, TransactionLink link) {
         List<Digest> counterparts = Digest.joinHalves(link.getCounterpartDigestsList());
-        return collectResults(counterparts.stream()
-                        .map(other ->
-                                sendStep(other, TransactionAudit.newBuilder().setFindLink(link)))
-                        .toList())
-                .thenApply(answers -> new PartialTransaction(
+        List<CompletableFuture<Boolean>> answers = counterparts.stream()
+                .map(other -> checkMissingPart(other, link))
+                .toList();
+        return awaitAll(answers.stream()).thenRun(() -> {
+            List<Digest> missing = IntStream.range(0, answers.size())
+                    .filter(index -> answers.get(index).join())
+                    .mapToObj(counterparts::get)
+                    .sorted()
+                    .toList();
+            if (!missing.isEmpty()) {
+                partialTransactions.add(new PartialTransaction(
                         link.getDecisionTime(),
                         Stream.concat(Stream.of(digest), counterparts.stream())
                                 .sorted()
                                 .toList(),
-                        IntStream.range(0, answers.size())
-                                .filter(index -> answers.get(index).getLacksLink())
-                                .mapToObj(counterparts::get)
-                                .sorted()
-                                .toList()));
+                        missing));
+            }
+        });
     }
 
-    private static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+    /** Returns whether the customer lacks its part, or has only an intent that its decider will abort. */
+    private CompletableFuture<Boolean> checkMissingPart(Digest digest, TransactionLink link) {
+        return findLink(digest, link).thenCompose(part -> {
+            if (part.getDeciderDigestCount() == 0) {
+                // A counterpart of another stay need never have been here.
+                return CompletableFuture.completedFuture(
+                        part.getLacksLink() || (part.getIsUnknownId() && !link.getIsFromOtherStay()));
+            }
+            // The decider can have left after a resolve that followed the first answer.
+            return findLink(Digest.joinHalves(part.getDeciderDigestList()).get(0), link)
+                    .thenCompose(decider -> decider.getDeniesCommit()
+                            ? findLink(digest, link)
+                                    .thenApply(again -> again.getLacksLink() || again.getDeciderDigestCount() > 0)
+                            : CompletableFuture.completedFuture(false));
+        });
     }
 
-    private CompletableFuture<LinkPage> sendStep(Digest digest, TransactionAudit.Builder step) {
-        return sender.apply(Request.newBuilder()
+    private CompletableFuture<LinkPage> findLink(Digest digest, TransactionLink link) {
+        return sendStep(digest, TransactionAudit.newBuilder().setFindLink(link)).thenApply(Response::getLinkPage);
+    }
+
+    private static CompletableFuture<Void> awaitAll(Stream<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Response> sendStep(Digest digest, TransactionAudit.Builder step) {
+        return sendRequest(Request.newBuilder()
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
-                .setIssuer(jurisdiction)
-                .setTransactionAudit(step)
-                .build());
+                .setTransactionAudit(step));
+    }
+
+    private CompletableFuture<Response> sendRequest(Request.Builder request) {
+        return sender.apply(request.setIssuer(jurisdiction).build());
     }
 }

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,17 @@ public final class Moves {
             }
         }
         return null;
+    }
+
+    /** Returns whether the customer has left or is erased, unless that is known to have happened by the hybrid {@code time}. */
+    public static boolean mayHaveLeftAfter(Placement placement, long time) {
+        Move last = Objects.requireNonNullElse(find(placement, placement.getAttempt()), Move.getDefaultInstance());
+        // An erasure that a recovery repeats has the departure time of the restored state.
+        boolean isRecent =
+                last.getDepartureTime() > time || last.getStartedAtMillis() > TimeUnit.MICROSECONDS.toMillis(time);
+        return placement.getErased()
+                ? isRecent
+                : !placement.getHintJurisdiction().isEmpty() && (isRecent || last.getDepartureTime() == 0);
     }
 
     /** Returns the move between its begin and its commit or abort. A customer has at most one. */

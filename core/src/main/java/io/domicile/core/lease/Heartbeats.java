@@ -303,6 +303,9 @@ public final class Heartbeats {
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setStartupMillis(health.getStartupMillis())
                 .setMinLogPriority(health.getMinLogPriority().level);
+        if (incarnations.getSearch().getIncarnation() > 0) {
+            reply.setSearch(incarnations.getSearch());
+        }
         shedder.writeDelays(reply);
         if (from.acceptFrame(frame)) {
             reply.setKnowsOtherDisk(from.getDiskRecord().hasSupersededDisks());
@@ -331,6 +334,7 @@ public final class Heartbeats {
         if (!identity.isSameRecovery(incarnations.getCurrentIdentity())) {
             return;
         }
+        incarnations.mergeSearch(reply.getSearch());
         // A seed has the sequence numbers of newer records, so no merge could tell it from other data.
         long seedTime = incarnations.getSeedTime();
         if (link.sharesPartition && reply.getSeedTime() != seedTime && reply.getHasData() && listener.hasData()) {

@@ -1,6 +1,7 @@
 package io.domicile.core.listing;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
@@ -114,7 +115,9 @@ final class ListReader {
         return request.getQuarantinedOnly()
                 ? Quarantine.isQuarantined(header.getPlacement())
                         || (Customers.isResident(header.getPlacement()) && customers.isDamaged(digest))
-                : Customers.isResident(header.getPlacement());
+                : Customers.isResident(header.getPlacement())
+                        || (request.hasDepartedAfterTime()
+                                && Moves.mayHaveLeftAfter(header.getPlacement(), request.getDepartedAfterTime()));
     }
 
     /** Adds the customer if the request selects it. Returns false if only a repair or another replica can describe it. */

@@ -251,6 +251,7 @@ public final class BorderInbox {
 
         @Override
         protected void tryReads(RecordStore store) {
+            locator.tryReads(message);
             StreamChunk data = message.getChunk().getData();
             int fragmentCount =
                     data.getIncomplete() ? 0 : Math.min(data.getFragmentIndex(), StreamSender.MAX_WINDOW_CHUNKS);
@@ -291,7 +292,9 @@ public final class BorderInbox {
                 case ID_RESERVATION -> destination.receiveIdReservation(customer, message);
                 case DUPLICATE_NOTICE -> destination.receiveDuplicateNotice(customer, message);
                 case RETIREMENT_QUERY -> destination.receiveRetirementQuery(customer, message);
-                default -> locator.receiveQuery(customer, message);
+                default -> {
+                    return locator.receiveQuery(customer, message);
+                }
             }
             return true;
         }

@@ -7,11 +7,14 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
+import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.LinkPage;
 import io.domicile.protocol.wire.LocateOutcome;
 import io.domicile.protocol.wire.LocateQuery;
 import io.domicile.protocol.wire.LocateReply;
@@ -51,6 +54,9 @@ public final class Locator {
         /** If nonzero, a customer that arrived by another attempt counts as absent. */
         int expectedAttempt;
 
+        /** With {@code links_after_time}, the answer for a resident has its links instead of its placement. */
+        final LocateQuery.Builder message = LocateQuery.newBuilder();
+
         int sendCount;
         long resendMillis;
 
@@ -67,15 +73,22 @@ public final class Locator {
     private final LocalClock clock;
     private final RandomGenerator random;
     private final Border border;
+    private final LinkReader links;
     private final Map<Long, Query> queries = new LinkedHashMap<>();
 
     public Locator(
-            LocalShard localShard, ShardSettings settings, LocalClock clock, RandomGenerator random, Border border) {
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            RandomGenerator random,
+            Border border,
+            LinkReader links) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
         this.random = random;
         this.border = border;
+        this.links = links;
     }
 
     /** {@code localHint} is this jurisdiction's refusal. A failure carries it, or a newer hint. */
@@ -88,6 +101,26 @@ public final class Locator {
             Digest digest, Failure localHint, int expectedAttempt, Consumer<Response.Builder> responder) {
         Query query = new Query(digest, localHint, clock.getNowMillis() + TIMEOUT_MILLIS, responder);
         query.expectedAttempt = expectedAttempt;
+        startQuery(query);
+    }
+
+    /** Answers with the links after {@code afterTime} of a customer who has left. One who is erased or lost has none. */
+    public void fetchLinks(Digest digest, Placement placement, long afterTime, Consumer<Response.Builder> responder) {
+        Failure hint = Failure.newBuilder()
+                .setHintJurisdiction(placement.getHintJurisdiction())
+                .setHintEpoch(placement.getEpoch())
+                .build();
+        Query query = new Query(digest, hint, clock.getNowMillis() + TIMEOUT_MILLIS, response -> {
+            if (response.getFailure().getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND) {
+                response.setLinkPage(LinkPage.newBuilder().setIsErased(true));
+            }
+            responder.accept(response);
+        });
+        query.message.setLinksAfterTime(afterTime);
+        startQuery(query);
+    }
+
+    private void startQuery(Query query) {
         if (queries.size() >= settings.maxPendingRequests()) {
             fail(query, FailureCode.FAILURE_CODE_OVERLOADED, "too many searches abroad are in progress");
         } else {
@@ -120,7 +153,15 @@ public final class Locator {
         }
     }
 
-    void receiveQuery(OwnedCustomer customer, BorderMessage message) {
+    /** Makes the reads of {@link #receiveQuery} as a trial. */
+    void tryReads(BorderMessage message) {
+        if (message.getLocate().hasLinksAfterTime()) {
+            links.readAllStays(Border.getDigest(message), message.getLocate().getLinksAfterTime());
+        }
+    }
+
+    /** Returns false if it must run again. */
+    boolean receiveQuery(OwnedCustomer customer, BorderMessage message) {
         Placement placement = customer.getPlacement();
         LocateReply.Builder reply =
                 LocateReply.newBuilder().setQueryId(message.getLocate().getQueryId());
@@ -131,6 +172,17 @@ public final class Locator {
                     .setHome(placement.getHome())
                     .setEpoch(placement.getEpoch())
                     .setPinned(placement.getPinned());
+            if (message.getLocate().hasLinksAfterTime() && !customer.hasLostRecords()) {
+                LinkPage page = links.readAllStays(
+                        customer.getDigest(), message.getLocate().getLinksAfterTime());
+                if (page == null) {
+                    customer.requestNextStep();
+                    return false;
+                }
+                long activeMicros = customer.getHeader().getCommitTime()
+                        - message.getLocate().getLinksAfterTime();
+                reply.setLinks(page.toBuilder().setIsIncomplete(activeMicros > Limits.MIN_LINK_LIFETIME_MICROS));
+            }
         } else if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_MOVING);
         } else if (placement.getLost()) {
@@ -143,6 +195,7 @@ public final class Locator {
                     .setHintNodeId(border.findReplica(placement.getHintJurisdiction(), customer.getDigest()));
         }
         border.sendReply(message, BorderMessage.newBuilder().setLocateReply(reply));
+        return true;
     }
 
     void receiveReply(BorderMessage message) {
@@ -170,6 +223,14 @@ public final class Locator {
                 && query.expectedAttempt != 0
                 && query.expectedAttempt != reply.getArrivalAttempt()) {
             query.responder.accept(Response.newBuilder().setFailure(query.hint));
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT && query.message.hasLinksAfterTime()) {
+            query.responder.accept(Response.newBuilder()
+                    .setLinkPage(
+                            reply.hasLinks()
+                                    ? reply.getLinks()
+                                    : LinkPage.newBuilder()
+                                            .setIsIncomplete(true)
+                                            .build()));
         } else if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT) {
             query.responder.accept(Response.newBuilder()
                     .setPlacement(PlacementResult.newBuilder()
@@ -209,8 +270,7 @@ public final class Locator {
 
     private void send(long queryId, Query query) {
         for (String jurisdiction : query.awaitedJurisdictions) {
-            BorderMessage.Builder message = BorderMessage.newBuilder()
-                    .setLocate(LocateQuery.newBuilder().setQueryId(queryId));
+            BorderMessage.Builder message = BorderMessage.newBuilder().setLocate(query.message.setQueryId(queryId));
             border.sendControl(jurisdiction, query.digest, query.digest.getInitialHome(), message, query.sendCount);
         }
         query.resendMillis = clock.getNowMillis() + ReplyTimer.computeRetryMillis(++query.sendCount);

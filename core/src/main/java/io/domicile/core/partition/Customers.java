@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -57,6 +58,7 @@ public final class Customers {
     private final SteadyClock steadyClock;
     private final HybridClock hybridClock;
     private final IntSupplier journalRetentionSeconds;
+    private final BooleanSupplier isSearchPending;
     private final JournalWriter journalWriter = new JournalWriter();
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
 
@@ -76,11 +78,21 @@ public final class Customers {
     private record OpenImport(int generation, RecordStore.Import records, boolean isDelta) {}
 
     public Customers(
-            RecordStore store, SteadyClock steadyClock, HybridClock hybridClock, IntSupplier journalRetentionSeconds) {
+            RecordStore store,
+            SteadyClock steadyClock,
+            HybridClock hybridClock,
+            IntSupplier journalRetentionSeconds,
+            BooleanSupplier isSearchPending) {
+        this.isSearchPending = isSearchPending;
         this.journalRetentionSeconds = journalRetentionSeconds;
         this.store = store;
         this.steadyClock = steadyClock;
         this.hybridClock = hybridClock;
+    }
+
+    /** No link may expire before the search of a recovery has read it. */
+    boolean areWatermarksPaused() {
+        return isSearchPending.getAsBoolean();
     }
 
     public static boolean isResident(CustomerHeader header) {

@@ -208,7 +208,7 @@ public final class OwnedCustomer implements ExpiryContext {
             SteadyClock clock = customers.getSteadyClock();
             long clockReading = clock.getReading();
             // The watermark runs only where the customer resides, so no time counts in two jurisdictions.
-            long elapsedMillis = Customers.isResident(getPlacement())
+            long elapsedMillis = Customers.isResident(getPlacement()) && !customers.areWatermarksPaused()
                     ? clock.measureElapsedMillis(nextHeader.getClockReading(), clockReading)
                     : 0;
             nextSequenceOffset = pending != null

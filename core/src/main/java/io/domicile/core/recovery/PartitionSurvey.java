@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Membership;
 import io.domicile.protocol.wire.RecoveryPlan;
+import io.domicile.protocol.wire.RecoveryStatus;
 import io.domicile.protocol.wire.ReplicaReport;
 import io.domicile.protocol.wire.Voter;
 import java.util.ArrayList;
@@ -150,12 +151,23 @@ final class PartitionSurvey {
 
     /** Returns the time up to which the newest replica has the writes, or 0. */
     long getNewestWriteMillis() {
-        return copies.stream()
-                .filter(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable))
-                .map(copy -> copy.report.getRecovery())
+        return streamStatusesWithState()
                 .mapToLong(status -> status.getLaggingWriteMillisOrDefault(partition, status.getNewestWriteMillis()))
                 .max()
                 .orElse(0);
+    }
+
+    /** Like {@link #getNewestWriteMillis}, but later if a replica has been idle and caught up since. */
+    long getCompleteUntilMillis() {
+        return streamStatusesWithState()
+                .mapToLong(RecoveryStatus::getCaughtUpMillis)
+                .reduce(getNewestWriteMillis(), Math::max);
+    }
+
+    private Stream<RecoveryStatus> streamStatusesWithState() {
+        return copies.stream()
+                .filter(copy -> copy.groups.stream().anyMatch(GroupStatus::getElectable))
+                .map(copy -> copy.report.getRecovery());
     }
 
     /** Returns whether no node has any state of one of the groups. */

@@ -125,6 +125,8 @@ public final class RecoveryCoordinator {
         RecoveryIdentity identity = new RecoveryIdentity(incarnation, order.getRecoveryIdsList());
         if (incarnation == 0) {
             surveyJurisdictions();
+        } else if (order.getEndsSearch()) {
+            incarnations.endSearch(incarnation, context.clock().getWallMillis());
         } else if (!order.getStart()) {
             if (incarnation > incarnations.getCurrent() && incarnation >= incarnations.getLastOrdered()) {
                 if (order.getContinuesRecovery()) {
@@ -139,7 +141,8 @@ public final class RecoveryCoordinator {
                                         .clearLostDisks()
                                         .addAllLostDisks(order.getLostDisksList())
                                         .build())
-                                .toList());
+                                .toList(),
+                        order.getSearch());
             }
         } else if (incarnation == incarnations.getCurrent()
                 || (incarnation > incarnations.getCurrent() && tryJoin(identity))) {
@@ -301,6 +304,8 @@ public final class RecoveryCoordinator {
                 .setSeedTime(incarnations.getSeedTime())
                 .setSeedChecksum(incarnations.getSeedChecksum())
                 .setStarted(erasures != null)
+                .setSearch(incarnations.getSearch())
+                .setCaughtUpMillis(incarnations.getCaughtUpMillis())
                 .setStartedUntrusted(session.getLineage().getRecoveryCount() > 0)
                 .addAllSurveyed(surveyedJurisdictions.keySet())
                 .putAllServingJurisdictions(servingJurisdictions.entrySet().stream()

@@ -13,6 +13,8 @@ import java.util.Set;
 final class WriteTimeRecorder {
     private static final long INTERVAL_MILLIS = 1_000;
 
+    private static final long IDLE_INTERVAL_MILLIS = 3_600_000;
+
     private final RecoveryContext context;
     private final Incarnations incarnations;
     /** The last index of each group, when it was last caught up. */
@@ -58,6 +60,21 @@ final class WriteTimeRecorder {
                             .filter(partition -> !partition.getGroups().stream().allMatch(this::isServingCustomers))
                             .map(Partition::getIndex)
                             .toList());
+        } else {
+            recordIdleTime();
+        }
+    }
+
+    /** Without this time, a recovery could not tell an idle disk from an old one. */
+    private void recordIdleTime() {
+        long wallMillis = context.clock().getWallMillis();
+        long recordedMillis = Math.max(incarnations.getNewestWriteMillis(), incarnations.getCaughtUpMillis());
+        int catalogPartition = context.localShard().getTopology().getCatalogPartition();
+        if (recordedMillis > 0
+                && wallMillis - recordedMillis >= IDLE_INTERVAL_MILLIS
+                && context.partitions().getGroups().stream()
+                        .allMatch(group -> group.getPartition() == catalogPartition || isServingCustomers(group))) {
+            incarnations.setCaughtUpMillis(wallMillis);
         }
     }
 

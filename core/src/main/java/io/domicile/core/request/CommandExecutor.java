@@ -45,6 +45,7 @@ public final class CommandExecutor {
     private final LocalClock clock;
     private final Counters counters;
     private final RecordStore store;
+    private final Incarnations incarnations;
     private final Locator locator;
     private final ExportSessions exports;
     private final ResponseWriter responses;
@@ -75,6 +76,7 @@ public final class CommandExecutor {
         this.counters = counters;
         this.responses = responses;
         this.store = store;
+        this.incarnations = incarnations;
         this.locator = locator;
         this.exports = exports;
         deduplicator = new Deduplicator(localShard, settings, clock, counters, steadyClock);
@@ -94,7 +96,7 @@ public final class CommandExecutor {
                 responses);
         controls = new ControlExecutor(localShard, counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);
-        audits = new AuditExecutor(store, incarnations);
+        audits = new AuditExecutor(store, incarnations, locator);
     }
 
     void prefetchBatch(List<RequestView> batch) {
@@ -225,6 +227,14 @@ public final class CommandExecutor {
                     responder,
                     request.getCallId(),
                     TimeExchange.answerRequest(customer.getPartition().getHybridClock(), request.toMessage()));
+        } else if (incarnations.isSearchPending() && awaitsSearch(request)) {
+            counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
+            responses.sendResponse(
+                    responder,
+                    request.getCallId(),
+                    Failures.createUnavailable(
+                            "'region recover' has not finished its search for partial transactions; if it was"
+                                    + " interrupted, an operator must repeat it"));
         } else if (request.refersToDuplicate()) {
             return tryDuplicateCommand(customer, request, responder);
         } else if (residence == Residence.RESIDENCE_PREPARED) {
@@ -246,7 +256,7 @@ public final class CommandExecutor {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(
                     responder, request.getCallId(), Failures.describeQuarantine(customer.getPlacement()));
-        } else if (resident && LossMarks.needsAcceptance(customer.getPlacement())) {
+        } else if (resident && awaitsAcceptance(customer, request)) {
             acceptRollback(customer);
             return false;
         } else if (resident && awaitsTransactions(customer, request)) {
@@ -269,6 +279,16 @@ public final class CommandExecutor {
             counters.count(Counter.WRITE_EXECUTION_NANOS, clock.getNowNanos() - startNanos);
         }
         return true;
+    }
+
+    /** Returns whether {@code request} could use half of a transaction, or remove a link or a quarantine. */
+    private static boolean awaitsSearch(RequestView request) {
+        return !request.isForCatalog()
+                && switch (request.getCommandCase()) {
+                    case TRANSACTION, SCAN, CREATE_CUSTOMER, PREPARE_RESTORE, RESTORE_RECORDS, RELEASE_CUSTOMER -> true;
+                    case START_MOVE -> !request.toMessage().getStartMove().getPurge();
+                    default -> false;
+                };
     }
 
     /** Returns whether {@code request} must wait for a transaction across customers. A part first looks for its stored result. */
@@ -333,9 +353,19 @@ public final class CommandExecutor {
         return true;
     }
 
-    /** Separates the writes that were evaluated on the lost state from those that follow. The request waits for it. */
+    /** An intent can be stuck, so it does not delay the requests that need no records, such as an erasure or a locate. */
+    private static boolean awaitsAcceptance(OwnedCustomer customer, RequestView request) {
+        return LossMarks.needsAcceptance(customer.getPlacement())
+                && (!customer.isLockedForWrites()
+                        || (Requests.needsIntactRecords(request.toMessage()) && !customer.hasLostRecords()));
+    }
+
+    /**
+     * Separates the writes that were evaluated on the lost state from those that follow. The request waits for it. An intent
+     * is such a write, so it is resolved first: its commit sets {@code has_gap}.
+     */
     private static void acceptRollback(OwnedCustomer customer) {
-        if (customer.getLeader().isServing()) {
+        if (customer.getLeader().isServing() && !customer.isLockedForWrites()) {
             Placement placement = customer.getPlacement();
             Change.Builder change = customer.createChange().setAcceptedSequence(placement.getIntactSequence());
             change.getHeaderBuilder().setPlacement(placement.toBuilder().clearIntactSequence());

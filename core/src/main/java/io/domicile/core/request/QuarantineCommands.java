@@ -108,7 +108,7 @@ final class QuarantineCommands {
     static String describeReason(QuarantineReason reason) {
         String explanation = switch (reason) {
             case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
-                "a recovery kept only some parts of a transaction across customers; an operator must run"
+                "a recovery or a restore kept only some parts of a transaction across customers; an operator must run"
                         + " 'transaction check', and then 'customer restore' or 'customer release'";
             case QUARANTINE_REASON_GAP ->
                 "a recovery lost earlier writes and kept later ones; an operator must run"

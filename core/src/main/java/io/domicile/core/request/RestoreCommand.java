@@ -2,6 +2,7 @@ package io.domicile.core.request;
 
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE;
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID;
+import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +15,7 @@ import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
@@ -75,6 +77,12 @@ final class RestoreCommand {
         }
         Placement.Builder placement = Quarantine.clearMark(customer.getPlacement().toBuilder())
                 .setEpoch(customer.getPlacement().getEpoch() + 1);
+        // The first part of a restore removes every reason, so a resolve has added this one since, for a part that the
+        // file lacks.
+        if (Quarantine.getReasons(customer.getPlacement())
+                .containsAll(List.of(QUARANTINE_REASON_UNFINISHED_RESTORE, QUARANTINE_REASON_PARTIAL_TRANSACTION))) {
+            Quarantine.addReason(placement, QUARANTINE_REASON_PARTIAL_TRANSACTION);
+        }
         if (part.getHasMore()) {
             Quarantine.addReason(placement, QUARANTINE_REASON_UNFINISHED_RESTORE);
         } else {
@@ -126,7 +134,11 @@ final class RestoreCommand {
                     cause + ", so a restore keeps only " + results.listRecords().size()
                             + " stored results, and a retry of a write whose key is lost takes effect again");
         }
-        change.setClear(true).addAllMutations(results.listRecords()).addMutations(createIdRecord(part));
+        change.setClear(true)
+                .addAllMutations(results.listRecords())
+                .addMutations(LinkReader.createHorizon(
+                        change.getHeader().getCommitTime(), change.getHeader().getWatermarkMillis()))
+                .addMutations(createIdRecord(part));
         return null;
     }
 

@@ -3,6 +3,7 @@ package io.domicile.core.runtime;
 import io.domicile.protocol.wire.IncarnationState;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.RecoveryPlan;
+import io.domicile.protocol.wire.SearchState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,7 @@ public final class Incarnations {
     }
 
     /** Keeps the ids of other orders for the same incarnation, since a concurrent run may start any of them. */
-    public void storeOrder(RecoveryIdentity identity, long lineageId, List<RecoveryPlan> plans) {
+    public void storeOrder(RecoveryIdentity identity, long lineageId, List<RecoveryPlan> plans, SearchState search) {
         Set<Long> recoveryIds = new TreeSet<>(identity.recoveryIds());
         if (identity.incarnation() == state.getOrdered()) {
             recoveryIds.addAll(state.getOrderedRecoveryIdsList());
@@ -98,6 +99,7 @@ public final class Incarnations {
                 .clearOrderedRecoveryIds()
                 .addAllOrderedRecoveryIds(recoveryIds)
                 .setOrderedLineageId(lineageId)
+                .setOrderedSearch(search)
                 .clearOrderedPlans()
                 .addAllOrderedPlans(plans));
         undurableOrderCount++;
@@ -119,7 +121,39 @@ public final class Incarnations {
                 .addAllRecoveryIds(startingRecoveryIds)
                 .clearPlans()
                 .addAllPlans(listOrderedPlans(incarnation));
+        if (state.getOrderedSearch().getIncarnation() == incarnation) {
+            next.setSearch(state.getOrderedSearch()).clearOrderedSearch();
+        }
         update(incarnation < state.getOrdered() ? next : next.clearOrderedPlans());
+    }
+
+    public SearchState getSearch() {
+        return state.getSearch();
+    }
+
+    /** Returns whether the shard must refuse applications. */
+    public boolean isSearchPending() {
+        return isPending(getSearch());
+    }
+
+    public static boolean isPending(SearchState search) {
+        return search.getIncarnation() > 0 && search.getEndMillis() == 0;
+    }
+
+    /** Ends the pending search, unless a recovery after {@code incarnation} has ordered it. */
+    public void endSearch(int incarnation, long wallMillis) {
+        if (isSearchPending() && getSearch().getIncarnation() <= incarnation) {
+            update(state.toBuilder().setSearch(getSearch().toBuilder().setEndMillis(Math.max(1, wallMillis))));
+        }
+    }
+
+    /** Takes the state of a peer in the same incarnation if it is newer, because a disk can miss either order. */
+    public void mergeSearch(SearchState search) {
+        if (search.getIncarnation() > getSearch().getIncarnation()) {
+            update(state.toBuilder().setSearch(search));
+        } else if (search.getEndMillis() != 0) {
+            endSearch(search.getIncarnation(), search.getEndMillis());
+        }
     }
 
     /** Lists the plans that take effect when {@code incarnation} starts. */
@@ -174,6 +208,14 @@ public final class Incarnations {
         laggingPartitions.forEach(partition -> next.putLaggingWriteMillis(
                 partition, state.getLaggingWriteMillisOrDefault(partition, state.getNewestWriteMillis())));
         update(next);
+    }
+
+    public long getCaughtUpMillis() {
+        return state.getCaughtUpMillis();
+    }
+
+    public void setCaughtUpMillis(long wallMillis) {
+        update(state.toBuilder().setCaughtUpMillis(wallMillis));
     }
 
     /** Lists the partitions of which this disk has ever begun to erase a replica. */

@@ -1,13 +1,14 @@
 package io.domicile.core.transaction;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.move.Locator;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
-import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.Intent;
 import io.domicile.protocol.wire.LinkPage;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
@@ -15,17 +16,16 @@ import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.protocol.wire.TransactionLink;
-import io.domicile.protocol.wire.Work;
 import io.domicile.storage.RecordStore;
 import java.util.function.Consumer;
 
 /** Executes the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
 public final class AuditExecutor {
-    private final RecordStore store;
     private final LinkReader links;
+    private final Locator locator;
 
-    public AuditExecutor(RecordStore store, Incarnations incarnations) {
-        this.store = store;
+    public AuditExecutor(RecordStore store, Incarnations incarnations, Locator locator) {
+        this.locator = locator;
         links = new LinkReader(store, incarnations);
     }
 
@@ -33,33 +33,33 @@ public final class AuditExecutor {
     public void tryReads(Digest digest, TransactionAudit step) {
         if (step.hasListLinks()) {
             links.readPage(digest, -1, step.getListLinks());
-        } else if (step.hasFindLink()) {
-            hasLink(digest, step.getFindLink());
+        } else if (step.hasFindLink() && !links.hasLink(digest, step.getFindLink())) {
+            links.readHorizon(digest);
         }
     }
 
     /** Answers {@code step}, now or later, or returns false if it must run again. */
     public boolean execute(OwnedCustomer customer, TransactionAudit step, Consumer<Response.Builder> responder) {
         Placement placement = customer.getPlacement();
+        boolean isResident = Customers.isResident(placement);
+        boolean hasRecovered = links.isFromEarlierIncarnation(0);
         LinkPage page = LinkPage.getDefaultInstance();
-        if (!Customers.isResident(placement)) {
-            // A customer leaves only after its transactions are complete.
-            page = LinkPage.newBuilder().setLacksLink(placement.getLost()).build();
-        } else if (step.hasListLinks()) {
+        if (step.hasFindLink()) {
+            page = findPart(customer, step.getFindLink());
+        } else if (!step.hasListLinks()) {
+            if (isResident) {
+                customer.propose(
+                        createMark(customer),
+                        ControlExecutor.createCompletion(Response.newBuilder().setLinkPage(page), responder));
+                return true;
+            }
+        } else if (hasRecovered && isResident) {
             page = links.readPage(
                     customer.getDigest(), Moves.getArrivalGeneration(customer.getHeader()), step.getListLinks());
-        } else if (step.hasFindLink()) {
-            Work work = Works.getWork(customer.getHeader());
-            boolean isPrepared = work.hasIntent()
-                    && work.getIntent().getTransactionId().getNonce()
-                            == step.getFindLink().getNonce();
-            page = LinkPage.newBuilder()
-                    .setLacksLink(!isPrepared && !hasLink(customer.getDigest(), step.getFindLink()))
-                    .build();
-        } else {
-            customer.propose(
-                    createMark(customer),
-                    ControlExecutor.createCompletion(Response.newBuilder().setLinkPage(page), responder));
+        } else if (hasRecovered && placement.getErased()) {
+            page = LinkPage.newBuilder().setIsErased(true).build();
+        } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
+            locator.fetchLinks(customer.getDigest(), placement, step.getListLinks(), responder);
             return true;
         }
         if (page == null) {
@@ -70,14 +70,23 @@ public final class AuditExecutor {
         return true;
     }
 
-    private boolean hasLink(Digest digest, TransactionLink expected) {
-        RecordView record = new RecordView();
-        return store.readRecord(
-                        digest.high(), digest.low(), TransactionKeys.encodeLinkKey(expected.getDecisionTime()), record)
-                && record.getValue().parseMessage(TransactionLink.parser()).getNonce() == expected.getNonce();
+    private LinkPage findPart(OwnedCustomer customer, TransactionLink link) {
+        LinkPage.Builder page = LinkPage.newBuilder();
+        Intent intent = Works.getWork(customer.getHeader()).getIntent();
+        if (!Customers.isResident(customer.getPlacement())) {
+            // A customer leaves only after its transactions are complete.
+            page.setDeniesCommit(true)
+                    .setLacksLink(customer.getPlacement().getLost())
+                    .setIsUnknownId(customer.getHeader().getSequence() == 0);
+        } else if (customer.isLockedForReads() && intent.getTransactionId().getNonce() == link.getNonce()) {
+            page.addDeciderDigest(intent.getDeciderDigestHigh()).addDeciderDigest(intent.getDeciderDigestLow());
+        } else if (!links.hasLink(customer.getDigest(), link)) {
+            page.setDeniesCommit(true).setLacksLink(link.getDecisionTime() > links.readHorizon(customer.getDigest()));
+        }
+        return page.build();
     }
 
-    private static Change.Builder createMark(OwnedCustomer customer) {
+    static Change.Builder createMark(OwnedCustomer customer) {
         Placement marked = Quarantine.addReason(
                         customer.getPlacement().toBuilder(), QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION)
                 .build();

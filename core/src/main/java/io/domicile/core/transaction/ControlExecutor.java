@@ -1,5 +1,7 @@
 package io.domicile.core.transaction;
 
+import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
+
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
@@ -12,6 +14,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.MutationCursor;
@@ -185,10 +188,8 @@ public final class ControlExecutor {
             return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
         }
         boolean isCommitted = resolve.getDecisionTime() != 0;
-        // Only a recovery can have removed the record.
-        if (isCommitted
-                && Customers.isResident(customer.getPlacement())
-                && customer.readLatestRecord(intentKey, record)) {
+        boolean needsPart = isCommitted && Customers.isResident(customer.getPlacement());
+        if (needsPart && customer.readLatestRecord(intentKey, record)) {
             if (record.getValue().getLength() > MAX_RESERVE_INTENT_BYTES
                     && !customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
                 responder.accept(createLogRefusal());
@@ -196,6 +197,11 @@ public final class ControlExecutor {
             }
             Works.raiseCommitTime(header, resolve.getDecisionTime());
             applyIntent(customer, work.getIntent(), resolve.getDecisionTime());
+        } else if (needsPart
+                && !Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_PARTIAL_TRANSACTION)) {
+            // A recovery or a restore has removed the record. The lock stays until the quarantine is committed.
+            customer.propose(AuditExecutor.createMark(customer), Completion.IGNORE);
+            return false;
         } else {
             encoder.writeSystemRecord(mutationWriter, header, intentKey, null);
             // A recovery can lose this abort, and commit the intent. So no other write may get its version.

@@ -2,31 +2,71 @@ package io.domicile.core.transaction;
 
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.ScanView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.LinkPage;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.RecordStore;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the links that a customer's transactions have left before the last recovery. */
-final class LinkReader {
+/** Reads the links that a customer's transactions have left before the last recovery, or in another stay. */
+public final class LinkReader {
     private static final int MAX_LINKS_PER_PAGE = 512;
+
+    private static final Slice HORIZON_KEY = TransactionKeys.encodeLinkKey(0);
 
     private final RecordStore store;
     private final Incarnations incarnations;
     private final ScanView scan = new ScanView();
 
-    LinkReader(RecordStore store, Incarnations incarnations) {
+    public LinkReader(RecordStore store, Incarnations incarnations) {
         this.store = store;
         this.incarnations = incarnations;
         scan.getPrefix().wrap(TransactionKeys.LINK_PREFIX.toByteArray());
+    }
+
+    /** Returns the link horizon of a customer with {@code watermarkMillis}, who has no links up to the hybrid {@code time}. */
+    public static StoredRecord createHorizon(long time, long watermarkMillis) {
+        return StoredRecord.newBuilder()
+                .setKey(HORIZON_KEY.toByteString())
+                .setValue(TransactionLink.newBuilder()
+                        .setDecisionTime(time)
+                        .build()
+                        .toByteString())
+                .setExpiresAtMillis(watermarkMillis + Limits.LINK_RETENTION_MILLIS)
+                .build();
+    }
+
+    /** Returns the time up to which a restore or a seed has removed the customer's links, or 0. */
+    long readHorizon(Digest digest) {
+        return readLink(digest, HORIZON_KEY).getDecisionTime();
+    }
+
+    boolean hasLink(Digest digest, TransactionLink expected) {
+        TransactionLink stored = readLink(digest, TransactionKeys.encodeLinkKey(expected.getDecisionTime()));
+        return stored.getCounterpartDigestsCount() > 0 && stored.getNonce() == expected.getNonce();
+    }
+
+    private TransactionLink readLink(Digest digest, Slice key) {
+        RecordView record = new RecordView();
+        return store.readRecord(digest.high(), digest.low(), key, record)
+                ? record.getValue().parseMessage(TransactionLink.parser())
+                : TransactionLink.getDefaultInstance();
+    }
+
+    /** Like {@link #readPage}, for another jurisdiction, to which every stay is another one. */
+    public @Nullable LinkPage readAllStays(Digest digest, long afterTime) {
+        return readPage(digest, Integer.MAX_VALUE, afterTime);
     }
 
     boolean isFromEarlierIncarnation(int incarnation) {
         return incarnation < incarnations.getCurrent();
     }
 
-    /** Returns the next links of {@code generation} after {@code afterTime}, or null if the call must be repeated. */
+    /** Returns the next links after {@code afterTime}, or null if the call must be repeated. */
     @Nullable
     LinkPage readPage(Digest digest, int arrivalGeneration, long afterTime) {
         LinkPage.Builder page = LinkPage.newBuilder();
@@ -36,12 +76,15 @@ final class LinkReader {
             TransactionLink link = stored.getValue().parseMessage(TransactionLink.parser());
             page.setNextAfterTime(TransactionKeys.decodeLinkKey(stored.getKey()));
             // A purge raises the generation during a stay.
-            if (link.getGeneration() >= arrivalGeneration) {
-                if (!isFromEarlierIncarnation(link.getIncarnation())) {
-                    return false;
-                }
-                page.addLinks(link.toBuilder().setDecisionTime(page.getNextAfterTime()));
+            boolean isFromOtherStay = link.getGeneration() < arrivalGeneration;
+            if (!isFromOtherStay && !isFromEarlierIncarnation(link.getIncarnation())) {
+                return false;
             }
+            page.addLinks(link.toBuilder()
+                    .clearGeneration()
+                    .clearIncarnation()
+                    .setDecisionTime(page.getNextAfterTime())
+                    .setIsFromOtherStay(isFromOtherStay));
             return ++visitCount[0] < MAX_LINKS_PER_PAGE;
         });
         if (status == RecordStore.ScanStatus.COMPLETE && visitCount[0] < MAX_LINKS_PER_PAGE) {

@@ -6,6 +6,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.ShardReport;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.core.recovery.SearchPlanner;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
@@ -108,7 +109,10 @@ public record JurisdictionHealth(
                 .toList();
         int groupCount = topology.partitionCount() * Topology.REGION_COUNT;
         boolean hasLeaders = leaderships.size() == groupCount;
+        List<RecoveryProcedure.Report> answers = listAnswers(topology, reports);
+        boolean awaitsSearch = SearchPlanner.findPendingSearch(answers).isPresent();
         boolean serving = hasLeaders
+                && !awaitsSearch
                 && !reports.stream()
                         .flatMap(report -> report.status().stream())
                         .allMatch(ShardStatus::getRefusesClients);
@@ -126,8 +130,7 @@ public record JurisdictionHealth(
                                 == (long) (groupCount + Topology.REGION_COUNT) * Topology.REGION_COUNT
                         && areAllVotersCaughtUp(members),
                 catalogAvailable,
-                !(hasLeaders && catalogAvailable)
-                        && RecoveryProcedure.isNeeded(topology, listAnswers(topology, reports)),
+                awaitsSearch || (!(hasLeaders && catalogAvailable) && RecoveryProcedure.isNeeded(topology, answers)),
                 reports.stream()
                         .flatMap(report -> report.status().stream())
                         .flatMap(status -> status.getRecovery().getWaitingForList().stream())
@@ -147,7 +150,7 @@ public record JurisdictionHealth(
     }
 
     /** Returns whether every group, including the catalog's, has a leader, even if no node accepts clients. */
-    boolean hasAllLeaders() {
+    public boolean hasAllLeaders() {
         return servingGroupCount == groupCount && catalogAvailable;
     }
 
@@ -188,7 +191,7 @@ public record JurisdictionHealth(
         awaitedJurisdictions.forEach(awaited -> problems.add("'region recover' waits for jurisdiction " + awaited));
         if (servingGroupCount < groupCount) {
             problems.add("%d of %d groups without a leader".formatted(groupCount - servingGroupCount, groupCount));
-        } else if (!serving) {
+        } else if (!serving && !needsRecovery) {
             problems.add("no node accepts clients; /readyz says what each waits for");
         }
         if (serving && !survivesRegionLoss && problems.isEmpty()) {

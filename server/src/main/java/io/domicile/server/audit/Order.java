@@ -38,6 +38,7 @@ public record Order(
             @Nullable Integer highestRecovery,
             boolean acceptsLostErasures,
             boolean acceptsLostMoves,
+            boolean acceptsPartialTransactions,
             List<String> absentNames) {
         private static final int MAX_ABSENT_NAMES = 100;
 
@@ -47,6 +48,7 @@ public record Order(
                     order.hasHighestRecovery() ? order.getHighestRecovery() : null,
                     order.getAcceptsLostErasures(),
                     order.getAcceptsLostMoves(),
+                    order.getAcceptsPartialTransactions(),
                     order.getAbsentNamesList().stream().limit(MAX_ABSENT_NAMES).toList());
         }
     }

@@ -1,5 +1,6 @@
 package io.domicile.server.metrics;
 
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupReport;
@@ -253,8 +254,8 @@ public final class NodeMetrics {
                 groups.initLabelValues(shard, "leaderless");
                 groups.initLabelValues(shard, "recovering");
                 status.getGroupsList()
-                        .forEach(group ->
-                                groups.labelValues(shard, classifyGroup(group)).inc());
+                        .forEach(group -> groups.labelValues(shard, classifyGroup(group, status))
+                                .inc());
                 customers.labelValues(shard).set((double) status.getCustomerCount());
                 moves.labelValues(shard).set(status.getMovingCustomerCount());
                 moveAge.labelValues(shard).set((double) status.getOldestMoveAgeMillis() / 1e3);
@@ -302,8 +303,10 @@ public final class NodeMetrics {
         }
     }
 
-    private String classifyGroup(GroupStatus group) {
-        if (group.getRecovering() || group.getReconciling()) {
+    private String classifyGroup(GroupStatus group, ShardStatus status) {
+        if (group.getRecovering()
+                || group.getReconciling()
+                || Incarnations.isPending(status.getRecovery().getSearch())) {
             return "recovering";
         } else if (!group.hasLeaderRegion()) {
             return "leaderless";

@@ -1,5 +1,6 @@
 package io.domicile.server.metrics;
 
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.List;
@@ -88,6 +89,11 @@ public final class NodeMonitor {
                 groups.stream().filter(GroupStatus::getRecovering).count();
         if (recoveringCount > 0) {
             return Optional.of(recoveringCount + " of " + groups.size() + " groups are recovering");
+        }
+        if (statuses.stream()
+                .flatMap(Optional::stream)
+                .anyMatch(status -> Incarnations.isPending(status.getRecovery().getSearch()))) {
+            return Optional.of("'region recover' has not finished its search for partial transactions");
         }
         long unservedCount = groups.stream()
                 .filter(group -> !group.hasLeaderRegion() || group.getReconciling())

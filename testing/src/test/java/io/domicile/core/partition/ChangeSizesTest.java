@@ -40,7 +40,8 @@ class ChangeSizesTest {
             store,
             new SteadyClock(new LocalClock(Clock.SYSTEM, new SplittableRandom(1)), new SplittableRandom(1), null),
             new HybridClock(null, null),
-            () -> 0);
+            () -> 0,
+            () -> false);
 
     @Test
     void createsTheCustomerWithoutItsSummary() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.protocol.Topology;
-import io.domicile.testing.KnownBugException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first node of each region returns to a copy, which loses one part of a transfer. {@code region recover} is then
@@ -50,9 +48,6 @@ class InterruptedSearchIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The second run records the recovery as finished before its search",
-            withExceptions = KnownBugException.class)
     void thirdRunSearches() throws IOException {
         steps.installCopies(FIRST_NODES);
         interruptSearch();
@@ -63,9 +58,6 @@ class InterruptedSearchIT {
 
     /** The second loss stands for the partitions that an interrupted run has left unfinished. */
     @Test
-    @ExpectedToFail(
-            value = "A run derives the start of its search only from the partitions that still need a recovery",
-            withExceptions = KnownBugException.class)
     void laterRecoverySearchesTimeOfInterruptedOne() throws IOException {
         Polling.sleep(TRANSFER_AGE);
         steps.runCommand("put %s address new".formatted(payeeId));
@@ -82,8 +74,10 @@ class InterruptedSearchIT {
         CommandResult run = runRecovery(ByteArrayOutputStream::new);
         assertThat(run.stdout()).as(run.stderr()).contains("Jurisdiction eu");
 
-        KnownBugException.throwIf(
-                steps.isHalfTransferServed(payerId, "eu", payeeId), "half of the transfer is served after " + run);
+        assertThat(run.stdout()).contains("Partial:");
+        assertThat(steps.isHalfTransferServed(payerId, "eu", payeeId))
+                .as("half of the transfer is served after %s", run)
+                .isFalse();
     }
 
     private static void interruptSearch() {

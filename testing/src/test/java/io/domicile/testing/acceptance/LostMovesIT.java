@@ -91,11 +91,10 @@ class LostMovesIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The search visits only residents", withExceptions = KnownBugException.class)
     void servesNoHalfTransferToDepartedCustomer() {
-        KnownBugException.throwIf(
-                steps.isHalfTransferServed("eu:payer", "us", "eu:payee"),
-                "the payer is served without the debit, and the payee with the credit");
+        assertThat(steps.isHalfTransferServed("eu:payer", "us", "eu:payee"))
+                .as("the payer is served without the debit, and the payee with the credit")
+                .isFalse();
     }
 
     @Test

@@ -282,8 +282,7 @@ class RepairIT {
                 }
                 JurisdictionHealth health = JurisdictionHealth.create(topology, client.getJurisdiction(), answers);
                 return order == null
-                        && health.serving()
-                        && health.catalogAvailable()
+                        && health.hasAllLeaders()
                         && reports.stream()
                                 .allMatch(
                                         report -> report.status().getRecovery().getMapVersion()

@@ -29,6 +29,9 @@ class BorderRulesTest {
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.data.mutations: BYTES",
+                        "locate_reply.links.links: repeated MESSAGE",
+                        "locate_reply.links.links.counterpart_digests: repeated FIXED64",
+                        "locate_reply.links.decider_digest: repeated FIXED64",
                         "disk_report_reply.disk_ids: repeated FIXED64",
                         // FeatureSet admits only a bounded list of valid jurisdiction names.
                         "incarnation_notice.features.supported.jurisdictions: repeated STRING",

@@ -247,11 +247,14 @@ final class FaultScript {
 
     void waitUntilSettled() {
         waitUntil(() -> cluster.nodes.stream()
-                .allMatch(node -> node.isRunning()
-                        && listGroups(node).stream()
-                                .allMatch(group -> group.getCaughtUp()
-                                        && !group.getReconciling()
-                                        && group.getLeaderRegion() == group.getHome())));
+                        .allMatch(node -> node.isRunning()
+                                && listGroups(node).stream()
+                                        .allMatch(group -> group.getCaughtUp()
+                                                && !group.getReconciling()
+                                                && group.getLeaderRegion() == group.getHome()))
+                && IntStream.range(0, Scenario.JURISDICTIONS.size())
+                        .mapToObj(cluster::getRecoveryOperator)
+                        .allMatch(operator -> operator.skipsSearch || !operator.isSearchPending()));
     }
 
     List<GroupStatus> listGroups(SimulatedNode node) {

@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
@@ -12,6 +13,7 @@ import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.ShardStatus;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -308,7 +310,11 @@ final class LivenessChecker {
                 if (shard.getUnansweredCount() > 0) {
                     return node.machine + " has not answered a request";
                 }
-                for (GroupStatus group : shard.getStatus().getGroupsList()) {
+                ShardStatus status = shard.getStatus();
+                if (Incarnations.isPending(status.getRecovery().getSearch())) {
+                    return node.machine + " awaits the search for partial transactions";
+                }
+                for (GroupStatus group : status.getGroupsList()) {
                     if (!group.hasLeaderRegion()
                             || group.getLeaderRegion() != group.getHome()
                             || group.getRecovering()

@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.TransactionRecoveryTest.cutSurvivorFrom;
 import static io.domicile.testing.simulation.TransactionRecoveryTest.recoverFromSurvivor;
@@ -14,12 +13,12 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A customer who has lost a part of a transaction is not served, and every other customer is. */
 class PartialTransactionTest {
@@ -27,29 +26,32 @@ class PartialTransactionTest {
     private static final int SECOND_REGION = 1;
 
     @Test
-    @ExpectedToFail(
-            value = "The jurisdiction serves before the search for partial transactions",
-            withExceptions = KnownBugException.class)
     void refusesHalfTransferBeforeSearch() {
         TransactionRecoveryTest.runWithTwoHomes(transfers -> {
             long oldBalance = transfers.readBalance(transfers.payee);
             cutSurvivorFrom(transfers.script, SECOND_REGION);
             assertThat(transfers.pay(10, "").results()).hasSize(2);
+            transfers.script.cluster.getRecoveryOperator(EU).skipsSearch = true;
             recoverFromSurvivor(transfers.script);
 
             Response withdrawal = transfers.await(transfers.script.startUnrecordedCall(
                     TransferScript.createAdd(transfers.payee, -oldBalance - 10).build()));
 
-            checkPromise(() -> assertThat(withdrawal.hasFailure())
-                    .as("the withdrawal of a credit whose debit is lost is refused: %s", withdrawal)
-                    .isTrue());
+            assertThat(withdrawal.getFailure().getDetail()).contains("region recover");
+            for (String destination : List.of("us", "")) {
+                Request move =
+                        TransferScript.createMove(transfers.payee, destination).build();
+                assertThat(transfers
+                                .await(transfers.script.startUnrecordedCall(move))
+                                .getFailure()
+                                .getDetail())
+                        .contains("region recover");
+            }
+            assertThat(transfers.script.getHealth()).matches(health -> health.needsRecovery() && !health.serving());
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The search takes an id without a header for a customer who has left",
-            withExceptions = KnownBugException.class)
     void findsTransferToCustomerWhoseCreationIsLost() {
         TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
             FaultScript script = transfers.script;
@@ -57,23 +59,19 @@ class PartialTransactionTest {
             cutSurvivorFrom(script, SECOND_REGION);
             assertThat(script.call(EU, script.createCustomer(SECOND_REGION))).matches(Response::hasPlacement);
             assertThat(transfers.pay(10, "").results()).hasSize(2);
-            recoverFromSurvivor(script);
 
-            SimulatedAudit.auditJurisdiction(script.cluster, EU);
+            recoverFromSurvivor(script);
 
             assertThat(transfers.findBalance(EU, transfers.payee)).isEmpty();
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
-            checkPromise(() -> assertThat(balance)
+            assertThat(balance)
                     .as("the payer's served balance")
-                    .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+                    .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
         });
     }
 
     /** The survivor lacks a write of the payer in {@code eu-1}, and has its later intent and the decision in {@code eu-2}. */
     @Test
-    @ExpectedToFail(
-            value = "A read accepts the rollback, and the intent then commits without a gap",
-            withExceptions = KnownBugException.class)
     void commitsNoPartOnTopOfLostWrite() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
@@ -105,17 +103,15 @@ class PartialTransactionTest {
                     script.await(script.startUnrecordedCall(read.build())).getTransaction().getResultsList().stream()
                             .map(result -> result.getValue().toStringUtf8())
                             .toList();
-            checkPromise(() -> assertThat(values)
+            assertThat(values)
                     .as("the payer's served balance and ledger entry")
-                    .isIn(List.of(), List.of("100", ""), List.of("70", "-30"), List.of("60", "-30")));
+                    .isIn(List.of(), List.of("100", ""), List.of("70", "-30"), List.of("60", "-30"));
         });
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The restore removes the intent, and its resolve then acts like an abort",
-            withExceptions = KnownBugException.class)
-    void marksRestoredCustomerWhoLacksCommittedPart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksRestoredCustomerWhoLacksCommittedPart(boolean resolvesBetweenParts) {
         TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
             FaultScript script = transfers.script;
             transfers.setAgentsPaused(true);
@@ -135,20 +131,26 @@ class PartialTransactionTest {
             script.waitUntil(
                     () -> script.getNode(EU, 0).findShard(0).store.isCustomerDamaged(transfers.payer.digest()));
 
-            Response restore = restoreBalance(transfers, transfers.payer, TransferScript.INITIAL_BALANCE);
+            Request.Builder firstPart = createRestore(transfers.payer, TransferScript.INITIAL_BALANCE);
+            firstPart.getRestoreRecordsBuilder().setHasMore(resolvesBetweenParts);
+            Response restore = script.await(script.startUnrecordedCall(firstPart.build()));
             script.runForMillis(10_000);
+            if (resolvesBetweenParts) {
+                Request.Builder lastPart = createRestore(transfers.payer, TransferScript.INITIAL_BALANCE);
+                lastPart.getRestoreRecordsBuilder()
+                        .setPreviousEpoch(restore.getPlacement().getEpoch());
+                assertThat(script.await(script.startUnrecordedCall(lastPart.build())))
+                        .matches(Response::hasPlacement);
+            }
 
             Optional<Long> total = transfers.findTotal(EU);
-            checkPromise(() -> assertThat(total)
+            assertThat(total)
                     .as("sum of the served balances after %s", restore)
-                    .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+                    .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A restore drops the links, which the search takes for lost parts",
-            withExceptions = KnownBugException.class)
     void searchAfterRestoreQuarantinesNoIntactCustomer() {
         TransactionRecoveryTest.runWithTwoHomes(transfers -> {
             FaultScript script = transfers.script;
@@ -164,14 +166,15 @@ class PartialTransactionTest {
             assertThat(transfers.pay(10, "").results()).hasSize(2);
             recoverFromSurvivor(script);
             assertThat(SimulatedAudit.auditJurisdiction(script.cluster, EU)).hasSize(1);
-            assertThat(restoreBalance(transfers, transfers.payee, 25)).matches(Response::hasPlacement);
+            assertThat(script.await(script.startUnrecordedCall(
+                            createRestore(transfers.payee, 25).build())))
+                    .matches(Response::hasPlacement);
             assertThat(transfers.findBalance(EU, intactPayer)).contains(0L);
 
             SimulatedAudit.auditJurisdiction(script.cluster, EU);
 
             Optional<Long> balance = transfers.findBalance(EU, intactPayer);
-            checkPromise(() ->
-                    assertThat(balance).as("the intact payer's served balance").contains(0L));
+            assertThat(balance).as("the intact payer's served balance").contains(0L);
         });
     }
 
@@ -181,7 +184,7 @@ class PartialTransactionTest {
         assertThat(transfers.call(EU, customer, rehome)).matches(Response::hasPlacement);
     }
 
-    private static Response restoreBalance(TransferScript transfers, Customer customer, long balance) {
+    private static Request.Builder createRestore(Customer customer, long balance) {
         StoredRecord record = StoredRecord.newBuilder()
                 .setKey(TransferScript.createRead(customer)
                         .getTransaction()
@@ -191,6 +194,6 @@ class PartialTransactionTest {
                 .build();
         Request.Builder restore = RecoveredHistory.createRestore(customer, List.of(record)).toBuilder();
         restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
-        return transfers.await(transfers.script.startUnrecordedCall(restore.build()));
+        return restore;
     }
 }

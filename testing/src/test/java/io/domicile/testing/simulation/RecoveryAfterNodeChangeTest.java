@@ -387,6 +387,7 @@ class RecoveryAfterNodeChangeTest {
                             .count()
                     == Topology.REGION_COUNT);
             script.cutLinks((from, to) -> to == drained.machine);
+            script.waitUntil(() -> !script.cluster.getRecoveryOperator(EU).isSearchPending());
             endLoss.run();
 
             int attempt = script.startMove(EU, US);
@@ -614,6 +615,8 @@ class RecoveryAfterNodeChangeTest {
                         .filter(group -> group.getCaughtUp() && !group.getReconciling())
                         .count()
                 == Topology.REGION_COUNT);
+        // The partitions that need the node stay unfinished, so no search can run. The script has no transaction.
+        script.cluster.getRecoveryOperator(EU).sendEndOrder();
         script.runForMillis(OBSERVATION_MILLIS);
         endLoss.run();
 

@@ -1,9 +1,11 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.client.internal.TransactionAuditor;
 import io.domicile.core.raft.Quorums;
 import io.domicile.core.recovery.Attestation;
 import io.domicile.core.recovery.AttestationCheck;
 import io.domicile.core.recovery.RecoveryProcedure;
+import io.domicile.core.recovery.SearchPlanner;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.MoveId;
@@ -15,6 +17,7 @@ import io.domicile.protocol.wire.HoldState;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.SearchState;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,12 +27,16 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs {@code region recover} in one jurisdiction whenever it is needed, and repeats a run that fails. */
 final class RecoveryOperator {
     private record NodeProcess(int nodeId, int startCount) {}
+
+    private record SearchRun(
+            SearchState state, SimulatedClient client, CompletableFuture<TransactionAuditor.Result> result) {}
 
     static final int POLL_MILLIS = 200;
     private static final int MAX_ORDER_DELAY_MILLIS = 150;
@@ -48,10 +55,19 @@ final class RecoveryOperator {
     /** The customers that were lost while the jurisdiction served, including those who were found afterwards. */
     final Set<String> reportedLostCustomers = new HashSet<>();
 
+    /** The results of the searches for partial transactions that have ended. */
+    final List<TransactionAuditor.Result> searchResults = new ArrayList<>();
+
+    /** While set, each run is interrupted before its search. */
+    boolean skipsSearch;
+
     private final Cluster cluster;
     private final int jurisdiction;
     private final SplittableRandom random;
     private RecoveryProcedure procedure;
+
+    /** The running search, or null. */
+    private SearchRun searchRun;
 
     /** The newest maps of {@code cluster.json} and of the nodes that have answered. */
     private Topology topology;
@@ -96,6 +112,7 @@ final class RecoveryOperator {
     /** Interrupts the run. The next poll starts another one, which knows nothing of it. */
     void interruptRun() {
         procedure = null;
+        stopSearch();
     }
 
     void stop() {
@@ -154,6 +171,9 @@ final class RecoveryOperator {
     /** Hands {@code order} to the node's shards, each after its own delay. */
     void sendOrder(SimulatedNode node, ForcedRebuild order) {
         if (order.getStart()) {
+            if (highestStartedIncarnation == 0) {
+                cluster.environment.events.scheduleMillis(POLL_MILLIS, this::pollSearch);
+            }
             highestStartedIncarnation = Math.max(highestStartedIncarnation, order.getIncarnation());
         }
         if (!order.getMapJson().isEmpty()) {
@@ -272,6 +292,54 @@ final class RecoveryOperator {
                                 && voters.contains(new VoterNode(group.getPartition(), report.nodeId()))));
     }
 
+    /** Runs beside {@link #poll}, so that it also finishes a recovery whose orders a script has sent. */
+    private void pollSearch() {
+        cluster.environment.events.scheduleMillis(POLL_MILLIS, this::pollSearch);
+        List<RecoveryProcedure.Report> reports = listReports();
+        SearchState pending = SearchPlanner.findPendingSearch(reports).orElse(null);
+        Topology newest = topology.withJurisdiction(cluster.maps.getMap(jurisdiction));
+        if (pending == null
+                || skipsSearch
+                || RecoveryProcedure.isNeeded(newest, reports)
+                || (searchRun != null && !searchRun.state().equals(pending))) {
+            stopSearch();
+        } else if (searchRun == null) {
+            SimulatedClient client = new SimulatedClient(
+                    cluster, cluster.listClients(jurisdiction).getFirst().machine, newest, random.split());
+            searchRun =
+                    new SearchRun(pending, client, SimulatedAudit.startSearch(cluster, client, pending.getStartTime()));
+            searchRun.result().thenAccept(result -> {
+                searchResults.add(result);
+                cluster.environment.addCount(
+                        "partial_transactions_found",
+                        result.partialTransactions().size());
+            });
+        } else if (searchRun.result().isDone()) {
+            searchRun.result().join();
+            sendEndOrder();
+        } else {
+            searchRun.client().updateTopology(newest);
+        }
+    }
+
+    /** Ends the pending search, if there is one. */
+    void sendEndOrder() {
+        SearchPlanner.findPendingSearch(listReports())
+                .map(SearchPlanner::createEndOrder)
+                .ifPresent(order -> cluster.listNodes(jurisdiction).forEach(node -> sendOrder(node, order)));
+    }
+
+    private void stopSearch() {
+        if (searchRun != null) {
+            searchRun.client().stop();
+            searchRun = null;
+        }
+    }
+
+    boolean isSearchPending() {
+        return SearchPlanner.findPendingSearch(listReports()).isPresent();
+    }
+
     private void poll() {
         if (isStopped) {
             return;
@@ -308,7 +376,7 @@ final class RecoveryOperator {
             return;
         }
         if (!RecoveryProcedure.isNeeded(topology, reports)) {
-            if (isReconciling) {
+            if (isReconciling || SearchPlanner.findPendingSearch(reports).isPresent()) {
                 return;
             }
             reportedLostCustomers.addAll(listLostCustomers());
@@ -346,6 +414,10 @@ final class RecoveryOperator {
             cluster.environment.trace(TraceLevel.EVENTS, () -> "RECOVER is refused: " + e.getMessage());
             cluster.environment.addCount("recoveries_attested", 1);
             procedure.setAttestation(createAttestation());
+            if (e.getMessage().contains("--accept-partial-transactions")) {
+                cluster.environment.addCount("recoveries_with_expired_links", 1);
+                procedure.acceptPartialTransactions();
+            }
         } catch (RecoveryProcedure.BlockedException e) {
             cluster.environment.trace(TraceLevel.EVENTS, () -> "RECOVER fails: " + e.getMessage());
             procedure = null;

@@ -88,12 +88,13 @@ final class TransferWorkload {
         }
     }
 
-    /** Audits each recovered jurisdiction. The result must have each partial transfer among customers who have never left. */
+    /** The searches of the recoveries must have each partial transfer among customers who have never left. */
     void auditRecoveries(Function<Customer, List<StoredRecord>> recordReader) {
         Set<Digest> reported = IntStream.range(0, Scenario.JURISDICTIONS.size())
                 .filter(cluster.monitor::allowsSequenceGaps)
-                .mapToObj(jurisdiction -> SimulatedAudit.auditJurisdiction(cluster, jurisdiction))
-                .flatMap(List::stream)
+                .mapToObj(cluster::getRecoveryOperator)
+                .flatMap(operator -> operator.searchResults.stream())
+                .flatMap(result -> result.partialTransactions().stream())
                 .flatMap(each -> each.customers().stream())
                 .collect(Collectors.toSet());
         // Links expire when hours pass.
