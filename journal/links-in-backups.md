@@ -13,6 +13,7 @@ each chain, the 20 hours before a snapshot, and the time before an arrival. One 
 | `backup seed` | An inexact state is served only if it has no part, known or unknown, between its time and the seed's. A resident is quarantined if a later part names a customer who has left, or is unknown and precedes a departure. |
 | `backup restore` | For each part whose presence changes, every other customer is restored too, is in that state already, or has only read. The customer's journal covers the writes that the agent lacks. |
 
+A seeded customer has a link horizon instead of links, so the search of `region recover` reports only the later transactions that it finds abroad.
 The exact counterparts of an inexact customer are served, since they are one cut: a purged payer must not stop a merchant. Each node runs the seed's pass itself, and `region recover` compares a checksum of the agent and the findings.
 Whether a recovery has kept a part follows from the highest record version in the next snapshot. A part that only deletes can therefore look lost, which at worst refuses a restore.
 

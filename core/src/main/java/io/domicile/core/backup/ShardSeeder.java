@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.core.customer.Timers;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -17,6 +18,7 @@ import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -216,6 +218,12 @@ public final class ShardSeeder {
             part.getRecordsList().forEach(record -> Timers.addRecord(change, record));
             customer.header.setFirstDeadlineMillis(change.getHeader().getFirstDeadlineMillis());
             customer.records.add(change.getMutationsList());
+        }
+        if (part.getLast() && Customers.isResident(customer.header.build())) {
+            // A seed has no links. Its audit has checked the transactions up to that time, and the recovery's search
+            // checks later ones.
+            customer.records.add(List.of(LinkReader.createHorizon(
+                    Math.max(time, customer.firstPart.getTime()), customer.header.getWatermarkMillis())));
         }
         if (part.getLast()) {
             customer.records.install(customer.header.build());

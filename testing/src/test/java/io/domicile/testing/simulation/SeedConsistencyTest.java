@@ -90,6 +90,38 @@ class SeedConsistencyTest {
         });
     }
 
+    /** The search of the recovery finds the payee's link abroad, and a seed has no links. */
+    @Test
+    void servesPayerOfEarlierTransferToDepartedCustomer() {
+        BackupScript.run(backups -> {
+            payAndRequireSuccess(backups.transfers);
+            long time = backups.waitForRestorePoint(EU);
+            backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, time);
+
+            assertThat(backups.transfers.findTotal(US)).contains(TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    @Test
+    void quarantinesPayerOfUnreadTransferToDepartedCustomer() {
+        BackupScript.run(backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            backups.getAgent(EU).stop(false);
+            payAndRequireSuccess(backups.transfers);
+            backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_ERASING);
+
+            backups.restoreJurisdiction(EU, time);
+
+            assertThat(backups.transfers.findBalance(US, backups.transfers.payee))
+                    .contains(10L);
+            assertThat(backups.transfers.findBalance(EU, backups.transfers.payer))
+                    .isEmpty();
+        });
+    }
+
     @Test
     void servesCustomersWhoHaveLeftAndArrivedWithoutLaterTransfer() {
         BackupScript.run(backups -> {
