@@ -63,6 +63,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Quarantine](quarantine.md)
 - [The runbook, carried out](runbook.md)
 - [Backups](backups.md)
+- [The backup of a customer who moves](backup-during-move.md)
 - [Seeding a jurisdiction from its backup](backup-seed.md), [whole transactions in seeds and restores](links-in-backups.md)
 
 ## Features

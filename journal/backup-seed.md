@@ -42,7 +42,7 @@ jurisdictions serve. `audit` found nothing after either. The first run was short
 
 After the second run the three jurisdictions listed 29,993 customers, none twice, and 7 were quarantined. That fits the rule that a customer who arrived within the backup's lag is `lost`.
 Such a customer loses all its records, not only those of the lag: the source and its backup erase without waiting for the destination's backup. While the
-destination's agent is down, no arrival there is in any backup. Making that erasure wait would close the gap, and add the backup's lag to `done`. It is not built.
+destination's agent is down, no arrival there is in any backup. Release 0.5.0 [makes that erasure wait](backup-during-move.md).
 
 ## Speed
 

@@ -37,6 +37,11 @@ public final class BackupExporter {
     @Option(names = "--file", paramLabel = "FILE", description = "Write to this new file instead of stdout.")
     private @Nullable Path outputFile;
 
+    @Option(
+            names = "--departed",
+            description = "Export the last state from before an unfinished move from the jurisdiction of --region.")
+    private boolean isDeparted;
+
     private record Summary(long customerCount, long recordCount) {
         @Override
         public String toString() {
@@ -49,7 +54,13 @@ public final class BackupExporter {
         Set<String> customerIds = selection.readIds(console);
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, null);
                 Router router = connection.connectForContents(Role.ADMIN, TransferProgress::configureClient);
-                BackupReader reader = new BackupReader(router, console, selection.getAgentName(), time, false)) {
+                BackupReader reader = new BackupReader(
+                        router,
+                        console,
+                        selection.getAgentName(),
+                        time,
+                        false,
+                        isDeparted ? BackupReader.DepartedStates.LAST : BackupReader.DepartedStates.EXACT)) {
             if (file != null) {
                 file.openFile();
             }

@@ -48,6 +48,15 @@ final class BackupReader implements AutoCloseable {
             Iterator<StoredRecord> records,
             Supplier<Iterator<StoredRecord>> allRecordsReader) {}
 
+    /** Which states from before a customer's move abroad may be read. The source's agent keeps them until a later backup exists. */
+    enum DepartedStates {
+        NONE,
+        /** That of the requested time. */
+        EXACT,
+        /** The last one up to the requested time, and no other state. */
+        LAST
+    }
+
     private record Agent(BackupClient client, long time) {}
 
     private final Router router;
@@ -55,6 +64,7 @@ final class BackupReader implements AutoCloseable {
     private final @Nullable String agentName;
     private final @Nullable Long time;
     private final boolean countsLaterWrites;
+    private final DepartedStates departedStates;
     private final Map<String, Agent> agentsByJurisdiction = new ConcurrentHashMap<>();
 
     /** Without a {@code time}, it reads each agent's restore point. */
@@ -63,7 +73,9 @@ final class BackupReader implements AutoCloseable {
             Console console,
             @Nullable String agentName,
             @Nullable Long time,
-            boolean countsLaterWrites) {
+            boolean countsLaterWrites,
+            DepartedStates departedStates) {
+        this.departedStates = departedStates;
         this.router = router;
         this.console = console;
         this.agentName = agentName;
@@ -94,9 +106,14 @@ final class BackupReader implements AutoCloseable {
                 .setLastDigestLow(digest.low())
                 .setCountsLaterWrites(countsLaterWrites)
                 .setIncludesSystemRecords(includesSystemRecords)
+                .setReadsDepartedHistory(departedStates != DepartedStates.NONE)
                 .build());
         BackupCustomer first = parts.hasNext() ? parts.next() : BackupCustomer.getDefaultInstance();
-        requireState(agent, first);
+        if (departedStates == DepartedStates.LAST) {
+            requireDepartedState(agent, first, customerId);
+        } else {
+            requireState(agent, first);
+        }
         return new State(
                 first,
                 iterateRecords(first, parts),
@@ -149,20 +166,40 @@ final class BackupReader implements AutoCloseable {
         return agent;
     }
 
+    private void requireDepartedState(Agent agent, BackupCustomer customer, String customerId) {
+        if (!customer.getPrecedesDeparture() || customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER) {
+            throw new DomicileException(
+                    ErrorCode.CUSTOMER_NOT_FOUND,
+                    "backup agent %s has no state up to %s from before a move of the customer; --region must be in the move's source"
+                            .formatted(agent.client.getName(), HybridTimes.formatTime(agent.time)));
+        }
+        console.printProgress("%s has its state of %s, and no later write"
+                .formatted(Console.escapeControlCharacters(customerId), HybridTimes.formatTime(customer.getTime())));
+    }
+
     private static void requireState(Agent agent, BackupCustomer customer) {
         String subject = "backup agent " + agent.client.getName();
         String stateTime = HybridTimes.formatTime(customer.getTime());
-        if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
+        if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE
+                || (customer.getPrecedesDeparture() && customer.getMatch() != BackupMatch.BACKUP_MATCH_EXACT)) {
             Placement placement = customer.getHeader().getPlacement();
             if (!placement.getHintJurisdiction().isEmpty() && !Customers.isResident(placement)) {
                 throw OperatorCalls.createError(Requests.createFailure(
                                 FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
-                                "the customer has left, so " + subject + " has erased it")
+                                "the customer has left, so " + subject
+                                        + (customer.getPrecedesDeparture()
+                                                ? " has only the earlier states that --departed exports"
+                                                : " has erased it"))
                         .toBuilder()
                         .setHintJurisdiction(placement.getHintJurisdiction())
                         .build());
             }
-            throw new DomicileException(ErrorCode.CUSTOMER_NOT_FOUND, subject + " has no records of the customer");
+            throw new DomicileException(
+                    ErrorCode.CUSTOMER_NOT_FOUND,
+                    subject + " has no records of the customer"
+                            + (placement.getArrivalAttempt() > placement.getSettledAttempt()
+                                    ? "; try 'backup export --departed' in the source of its last move"
+                                    : ""));
         } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER) {
             throw CommandException.createInvalidArgument(
                     subject + " lacks the customer at that time; the next time that it has is " + stateTime);

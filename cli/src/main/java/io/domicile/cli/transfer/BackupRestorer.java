@@ -86,7 +86,8 @@ public final class BackupRestorer {
         CommandException.requireArgument(
                 requiredVersion == null || customerIds.size() == 1, "--if-version needs one customer");
         try (Router router = connection.connectForContents(Role.ADMIN, TransferProgress::configureClient);
-                BackupReader reader = new BackupReader(router, console, selection.getAgentName(), time, true)) {
+                BackupReader reader = new BackupReader(
+                        router, console, selection.getAgentName(), time, true, BackupReader.DepartedStates.NONE)) {
             // Otherwise the fastest of the concurrent previews would select the jurisdiction.
             customerIds.forEach(id -> router.selectJurisdiction(Router.getIssuer(id)));
             Context context =

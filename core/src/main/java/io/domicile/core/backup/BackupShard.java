@@ -44,6 +44,7 @@ public final class BackupShard {
     private final Repository repository;
     private final RestorePoints restorePoints;
     private final ClusterAccess cluster;
+    private final ArrivalCoverage coverage;
     private final ErasurePoller erasures;
     private final HistoryRewriter rewriter;
     private final CleaningPass cleaning;
@@ -101,10 +102,12 @@ public final class BackupShard {
         verifier = new RepositoryVerifier(store);
         rewriter = new HistoryRewriter(repository, this::getDurableProgress, settings.pageBytes());
         repository.setWriteObserver(rewriter);
+        coverage = new ArrivalCoverage(repository, restorePoints);
         erasures = new ErasurePoller(
                 settings,
                 clock,
                 repository,
+                coverage,
                 cluster,
                 signer,
                 volume,
@@ -264,7 +267,9 @@ public final class BackupShard {
             if (!store.hasCapacity()) {
                 followers.values().forEach(PartitionFollower::expireHistory);
             }
-            runCheckpoint(() -> runCheckpoint(() -> {}));
+            List<ArrivalCoverage.Query> covered =
+                    coverage.takeCoveredQueries(digest -> getFollower(digest).exportProgress());
+            runCheckpoint(() -> runCheckpoint(() -> covered.forEach(erasures::confirmArrival)));
         }
     }
 

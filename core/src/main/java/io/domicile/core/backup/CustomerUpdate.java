@@ -96,6 +96,9 @@ final class CustomerUpdate {
 
     private void addEvents(List<ChangeEvent> events) {
         try {
+            if (header.hasDepartedHistory()) {
+                endDepartedChain();
+            }
             for (ChangeEvent event : events) {
                 if (event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_CHANGE) {
                     addChange(event);
@@ -194,6 +197,14 @@ final class CustomerUpdate {
                 .setKey(SystemKeys.CUSTOMER_ID)
                 .setValue(page.getCustomerId())
                 .build());
+    }
+
+    /** The nodes have erased the changes that the feed has yet to send, so the position must not extend the chain. */
+    private void endDepartedChain() {
+        List<BackupChain> list = loadChains();
+        if (!list.isEmpty() && header.precedesDeparture(list.getLast())) {
+            endLastChain(list);
+        }
     }
 
     private void endLastChain(List<BackupChain> list) {

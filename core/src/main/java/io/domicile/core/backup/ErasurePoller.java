@@ -7,6 +7,7 @@ import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Arrival;
 import io.domicile.protocol.wire.BackupErasure;
 import io.domicile.protocol.wire.BackupErasures;
 import io.domicile.protocol.wire.BackupReport;
@@ -35,24 +36,29 @@ import java.util.function.Supplier;
 
 /**
  * An agent's side of erasure, which for a departure does not depend on its position in the feed. It polls the nodes for decided moves, stores each
- * tombstone, purges, and signs. It keeps no durable state: a leader asks again until it has the statement.
+ * tombstone, purges, and signs. It keeps no durable state: a leader asks again until it has the statement. A leader asks for that of a
+ * move abroad only once the customer has a later backup. The polls also carry the queries of {@link ArrivalCoverage}.
  */
 final class ErasurePoller {
     private static final long POLL_MILLIS = 200;
     private static final long PURGE_INTERVAL_MILLIS = 250;
+    /** The open jobs and the deferred ones each have this limit, because a full volume defers any number of purges. */
     private static final int MAX_JOB_COUNT = 20_000;
+
     private static final int MAX_STATEMENTS_PER_REQUEST = 256;
 
     private record Job(int nodeId, Digest digest, int attempt) {}
 
     private static final class NodeState {
         final ArrayDeque<BackupStatement> statements = new ArrayDeque<>();
+        final List<Arrival> coveredArrivals = new ArrayList<>();
         long dueMillis;
     }
 
     private final AgentSettings settings;
     private final LocalClock clock;
     private final Repository repository;
+    private final ArrivalCoverage coverage;
     private final ClusterAccess cluster;
     private final BackgroundSigner signer;
     private final Volume volume;
@@ -80,6 +86,7 @@ final class ErasurePoller {
             AgentSettings settings,
             LocalClock clock,
             Repository repository,
+            ArrivalCoverage coverage,
             ClusterAccess cluster,
             BackgroundSigner signer,
             Volume volume,
@@ -89,6 +96,7 @@ final class ErasurePoller {
         this.settings = settings;
         this.clock = clock;
         this.repository = repository;
+        this.coverage = coverage;
         this.cluster = cluster;
         this.signer = signer;
         this.volume = volume;
@@ -109,6 +117,10 @@ final class ErasurePoller {
     /** Returns up to which {@link Repository#getErasureCount} no file has a byte left. */
     long getPurgedCount() {
         return purgedCount;
+    }
+
+    void confirmArrival(ArrivalCoverage.Query query) {
+        Objects.requireNonNull(nodesById.get(query.nodeId())).coveredArrivals.add(query.arrival());
     }
 
     void tick() {
@@ -142,6 +154,8 @@ final class ErasurePoller {
         while (!state.statements.isEmpty() && exchange.getStatementsCount() < MAX_STATEMENTS_PER_REQUEST) {
             exchange.addStatements(state.statements.remove());
         }
+        exchange.setAnswersCoverageQueries(true).addAllCoveredArrivals(state.coveredArrivals);
+        state.coveredArrivals.clear();
         state.dueMillis = Long.MAX_VALUE;
         cluster.sendToShard(
                 nodeId, Request.newBuilder().setExchangeErasures(exchange).build(), response -> {
@@ -152,6 +166,9 @@ final class ErasurePoller {
                         cluster.refreshTopology(nodeId);
                     }
                     erasures.getRequestsList().forEach(request -> startJob(nodeId, erasures.getIncarnation(), request));
+                    for (Arrival arrival : erasures.getCoverageQueriesList()) {
+                        coverage.addQuery(new ArrivalCoverage.Query(nodeId, erasures.getIncarnation(), arrival));
+                    }
                     boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty();
                     state.dueMillis = clock.getNowMillis() + (hasMore ? 0 : POLL_MILLIS);
                 });
@@ -160,14 +177,18 @@ final class ErasurePoller {
     private void startJob(int nodeId, int incarnation, BackupErasure request) {
         Job job = new Job(nodeId, CustomerUpdate.getDigest(request.getCustomer()), request.getAttempt());
         CustomerHeader header = request.getCustomer().getHeader();
-        if (openJobs.size() + deferredPurges.size() >= MAX_JOB_COUNT
-                || !repository.tryWriteTombstone(job.digest, incarnation, header)) {
+        if (openJobs.size() >= MAX_JOB_COUNT || !repository.tryWriteTombstone(job.digest, incarnation, header)) {
             return;
         }
         Move move = Moves.find(header.getPlacement(), job.attempt);
-        if (move != null && repository.readHeader(job.digest).isPendingPurge(move)) {
-            onPendingPurge.accept(job.digest);
-            deferredPurges.put(job, () -> startJob(nodeId, incarnation, request));
+        if (move != null) {
+            repository.releaseDepartedHistory(job.digest, move);
+        }
+        if (move != null && repository.readHeader(job.digest).delaysStatement(move)) {
+            if (deferredPurges.size() < MAX_JOB_COUNT) {
+                onPendingPurge.accept(job.digest);
+                deferredPurges.put(job, () -> startJob(nodeId, incarnation, request));
+            }
         } else if (openJobs.add(job)) {
             onTombstone.accept(job.digest);
             unpurgedJobs.add(job);

@@ -50,7 +50,7 @@ final class PartReader {
         range = query.hasAfterTime()
                 ? new Period(query.getAfterTime(), query.getEndTime())
                 : new Period(Math.min(time, state.time()), Math.max(query.getEndTime(), Math.max(time, state.time())));
-        chains = repository.readChains(digest).stream()
+        chains = repository.readCurrentChains(digest, header).stream()
                 .filter(BackupChain::hasCompleteTime)
                 .toList();
         writePeriods = readPeriods(PartRecords.WRITE_PERIODS);

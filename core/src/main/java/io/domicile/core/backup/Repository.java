@@ -6,10 +6,12 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.BackupChains;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RepositoryState;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +138,32 @@ final class Repository {
                 : Slice.copyOf(record.getValue())
                         .parseMessage(BackupChains.parser())
                         .getChainsList();
+    }
+
+    /** Returns the chains that are not in the departed history of {@code header}. */
+    List<BackupChain> readCurrentChains(Digest digest, StoredHeader header) {
+        return readChains(digest).stream()
+                .filter(chain -> !header.precedesDeparture(chain))
+                .toList();
+    }
+
+    /**
+     * Erases the departed history if {@code move} releases it. It leaves that to the {@link HistoryRewriter} if the customer has returned,
+     * and has a new snapshot, on which the source of the return may rely.
+     */
+    void releaseDepartedHistory(Digest digest, Move move) {
+        StoredHeader header = readHeader(digest);
+        if (header.isReleasedBy(move) && !(header.isAtHome() && hasCurrentSnapshot(digest, header))) {
+            writeCustomer(digest, header, header.eraseHistory(), List.of());
+        }
+    }
+
+    private boolean hasCurrentSnapshot(Digest digest, StoredHeader header) {
+        try {
+            return readCurrentChains(digest, header).stream().anyMatch(BackupChain::hasCompleteTime);
+        } catch (DamagedCustomerException _) {
+            return false;
+        }
     }
 
     static StoredRecord encodeChains(List<BackupChain> chains) {

@@ -128,8 +128,7 @@ final class RepositoryReader {
     private @Nullable BackupPosition startCustomer(
             Digest digest, StoredHeader header, BackupCustomer.Builder customer) {
         writeHeader(header, customer);
-        ChainSelector.Selection selection =
-                ChainSelector.selectState(repository.readChains(digest), progress, query.getTime());
+        ChainSelector.Selection selection = selectState(digest, header);
         if (selection == null) {
             return null;
         }
@@ -144,6 +143,7 @@ final class RepositoryReader {
                 .setTime(selection.time())
                 .setNextTime(selection.nextTime())
                 .setPrecedesRecovery(chain.getIncarnation() < customer.getPartitionIncarnation())
+                .setPrecedesDeparture(header.precedesDeparture(chain))
                 .setPrecedesRestore(repository.hasRestoreAfter(digest, end))
                 .setVersion(write == null ? chain.getVersion() : Versions.getCustomerVersion(write));
         if (query.getCountsLaterWrites()) {
@@ -197,6 +197,23 @@ final class RepositoryReader {
         if (id != null) {
             customer.addRecords(id);
         }
+    }
+
+    private ChainSelector.@Nullable Selection selectState(Digest digest, StoredHeader header) {
+        ChainSelector.Selection current =
+                ChainSelector.selectState(repository.readCurrentChains(digest, header), progress, query.getTime());
+        if (!query.getReadsDepartedHistory() || !header.hasDepartedHistory()) {
+            return current;
+        }
+        ChainSelector.Selection departed = ChainSelector.selectState(
+                repository.readChains(digest).stream()
+                        .filter(header::precedesDeparture)
+                        .toList(),
+                progress,
+                query.getTime());
+        return current == null || (departed != null && departed.match() == BackupMatch.BACKUP_MATCH_EXACT)
+                ? departed
+                : current;
     }
 
     /** A customer is locked from a prepare to its resolve, so only its next write can have been decided before the cut. */

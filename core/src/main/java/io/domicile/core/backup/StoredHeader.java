@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param storeGeneration raised to erase the history. It is not that of {@code source}, which a recovery can lower, or raise for a
  *     lost customer whose only records are here.
  * @param hasOpenChain the last chain is complete, and has not ended
- * @param pendingPurge null unless the history precedes a purge, and awaits the {@link HistoryRewriter}
+ * @param pendingPurge null unless the history precedes a purge, and awaits the {@link HistoryRewriter}, or precedes a move whose
+ *     destination may have no backup of the customer yet
  */
 record StoredHeader(
         CustomerHeader source,
@@ -91,16 +92,21 @@ record StoredHeader(
         if (hasSameGeneration && header.getCommitTime() < source.getCommitTime()) {
             return this;
         }
+        PendingPurge departure = findPendingDeparture(header);
+        boolean isNewDeparture = departure != null && departure.getDepartureAttempt() != getDepartureAttempt();
+        PendingPurge purge = hasSameGeneration && !hasDepartedHistory() ? pendingPurge : findPendingPurge(header);
         StoredHeader adopted = new StoredHeader(
                 header.toBuilder()
                         .setSequence(Math.max(header.getSequence(), source.getSequence()))
                         .build(),
                 headerIncarnation,
                 storeGeneration,
-                hasOpenChain && !followsRecovery,
-                hasSameGeneration ? pendingPurge : findPendingPurge(header));
+                hasOpenChain && !followsRecovery && !isNewDeparture,
+                departure != null ? departure : purge);
         boolean hasLeftInRecovery = followsRecovery && mayHaveHistory() && !adopted.mayHaveHistory();
-        return isErasedBy(header, followsRecovery) || hasLeftInRecovery ? adopted.eraseHistory() : adopted;
+        return departure == null && (isErasedBy(header, followsRecovery) || hasLeftInRecovery)
+                ? adopted.eraseHistory()
+                : adopted;
     }
 
     StoredHeader eraseHistory() {
@@ -117,10 +123,37 @@ record StoredHeader(
         return new StoredHeader(source, incarnation, storeGeneration, isOpen, pendingPurge);
     }
 
-    /** Returns whether the customer belongs here, so that the repository may keep records of it. */
+    /** Returns whether the repository may keep records of the customer. */
     boolean mayHaveHistory() {
-        Placement placement = source.getPlacement();
-        return Customers.isResident(placement) || placement.getLost() || Quarantine.isDuplicate(placement);
+        return isAtHome() || Quarantine.isDuplicate(source.getPlacement()) || hasDepartedHistory();
+    }
+
+    /** Returns whether this jurisdiction is the customer's home. */
+    boolean isAtHome() {
+        return Customers.isResident(source) || source.getPlacement().getLost();
+    }
+
+    /** Returns whether some of the history is from before a move abroad. The customer may have returned since. */
+    boolean hasDepartedHistory() {
+        return getDepartureAttempt() != 0;
+    }
+
+    /** Returns whether {@code chain} belongs to the {@link #hasDepartedHistory departed history}. */
+    boolean precedesDeparture(BackupChain chain) {
+        return pendingPurge != null
+                && hasDepartedHistory()
+                && !new Stamp(pendingPurge.getDepartureIncarnation(), pendingPurge.getDepartureTime())
+                        .isBefore(Stamp.forStart(chain));
+    }
+
+    /** Returns whether the nodes' request to sign for {@code move} shows that the departed history is no longer needed. */
+    boolean isReleasedBy(Move move) {
+        return hasDepartedHistory() && Moves.isCommitted(move) && move.getAttempt() == getDepartureAttempt();
+    }
+
+    /** Returns whether the history still has contents that {@code move} must erase. */
+    boolean delaysStatement(Move move) {
+        return pendingPurge != null && Moves.isCommitted(move) && move.getAttempt() > getRetainedGeneration();
     }
 
     /** Returns whether the nodes could send a snapshot that the repository lacks. */
@@ -129,8 +162,8 @@ record StoredHeader(
     }
 
     /** Returns whether {@code move} is a purge that has yet to erase the history. */
-    boolean isPendingPurge(Move move) {
-        return pendingPurge != null && move.getPurge() && move.getAttempt() > pendingPurge.getRetainedGeneration();
+    private boolean isPendingPurge(Move move) {
+        return move.getPurge() && delaysStatement(move);
     }
 
     /** Returns whether the pending purge, if any, will erase the versions and the chain of {@code stamp}. */
@@ -157,18 +190,46 @@ record StoredHeader(
         return pendingPurge != null ? pendingPurge.getRetainedGeneration() : source.getGeneration();
     }
 
+    private int getDepartureAttempt() {
+        return pendingPurge != null ? pendingPurge.getDepartureAttempt() : 0;
+    }
+
+    private @Nullable PendingPurge findPendingDeparture(CustomerHeader header) {
+        Move departure = Moves.findLastDeparture(header.getPlacement());
+        if (departure == null
+                || !Moves.mayAwaitDestinationBackup(departure)
+                || Math.min(departure.getAttempt(), header.getGeneration()) <= getRetainedGeneration()
+                || !(isAtHome() || hasDepartedHistory())) {
+            return null;
+        } else if (pendingPurge == null || departure.getAttempt() != getDepartureAttempt()) {
+            return createPendingPurge(header)
+                    .setDepartureAttempt(departure.getAttempt())
+                    .setDepartureIncarnation(incarnation)
+                    .setDepartureTime(source.getCommitTime())
+                    .build();
+        }
+        // A customer who has returned can be purged.
+        PendingPurge purge = header.getGeneration() != source.getGeneration() ? findPendingPurge(header) : null;
+        return (purge != null ? pendingPurge.toBuilder().mergeFrom(purge) : pendingPurge.toBuilder())
+                .setGeneration(header.getGeneration())
+                .build();
+    }
+
     private @Nullable PendingPurge findPendingPurge(CustomerHeader header) {
         if (!Customers.isResident(header)
                 || header.getGeneration() <= getRetainedGeneration()
                 || header.getGeneration() != header.getPlacement().getPurgeGeneration()) {
             return null;
         }
+        return createPendingPurge(header).build();
+    }
+
+    private PendingPurge.Builder createPendingPurge(CustomerHeader header) {
         return PendingPurge.newBuilder()
                 .setGeneration(header.getGeneration())
                 .setRetainedGeneration(getRetainedGeneration())
                 .setIncarnation(incarnation)
-                .setTime(source.getCommitTime())
-                .build();
+                .setTime(source.getCommitTime());
     }
 
     /** A higher generation erases the history at once, unless that is the only backup of a lost or a purged customer. */

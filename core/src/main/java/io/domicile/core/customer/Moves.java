@@ -82,6 +82,24 @@ public final class Moves {
                 : !placement.getHintJurisdiction().isEmpty() && (isRecent || last.getDepartureTime() == 0);
     }
 
+    /** Returns the last move or erasure that has taken the customer from this jurisdiction, or null. */
+    public static @Nullable Move findLastDeparture(Placement placement) {
+        for (Move move : placement.getMovesList().reversed()) {
+            if (isCommitted(move) && !move.getPurge()) {
+                return move;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether {@code move} has taken the customer abroad, and the backups of its source may still have to keep it. */
+    public static boolean mayAwaitDestinationBackup(Move move) {
+        return move.getState() == MoveState.MOVE_STATE_ERASING
+                && !move.getPurge()
+                && !move.getDestinationJurisdiction().isEmpty()
+                && !move.hasReceipt();
+    }
+
     /** Returns the move between its begin and its commit or abort. A customer has at most one. */
     public static @Nullable Move findUndecided(Placement placement) {
         for (Move move : placement.getMovesList()) {

@@ -8,6 +8,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.Arrival;
 import io.domicile.protocol.wire.BackupErasures;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupStatement;
@@ -15,6 +16,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ExchangeErasures;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,12 +25,13 @@ import java.util.function.BiConsumer;
 
 /**
  * Holds the requests for statements until a backup agent polls for them, and its last report. A settlement repeats its request, so
- * a lost answer only costs time.
+ * a lost answer only costs time. The same holds for the queries whether an agent has a customer who has arrived.
  */
 public final class BackupInbox {
     /** Each needs a header, which may have to be read from the disk. */
     private static final int MAX_REQUESTS_PER_POLL = 32;
 
+    private static final int MAX_COVERAGE_QUERIES_PER_POLL = 1_024;
     private static final int MAX_QUEUED_REQUESTS = 20_000;
 
     private static final int MAX_UNLISTED_NAMES = 16;
@@ -37,6 +40,9 @@ public final class BackupInbox {
         /** The values are the sequence numbers of the decisions. */
         final LinkedHashMap<MoveId, Long> requests = new LinkedHashMap<>();
 
+        final LinkedHashSet<MoveId> coverageQueries = new LinkedHashSet<>();
+
+        boolean answersCoverageQueries = true;
         BackupReport report = BackupReport.getDefaultInstance();
         long reportMillis = -Limits.BACKUP_SILENCE_MILLIS;
     }
@@ -48,6 +54,7 @@ public final class BackupInbox {
     private final BiConsumer<Long, BackupStatement> statementReceiver;
     private final Map<Long, Agent> agentsByDiskId = new HashMap<>();
     private final Set<String> unlistedNames = new TreeSet<>();
+    private final LinkedHashMap<MoveId, Runnable> coverageCallbacks = new LinkedHashMap<>();
 
     /** {@code statementReceiver} also gets the id of the agent's disk. */
     BackupInbox(
@@ -71,6 +78,28 @@ public final class BackupInbox {
             agent.requests.put(moveId, decisionSequence);
         }
         return hasSpace && clock.getNowMillis() - agent.reportMillis < Limits.BACKUP_SILENCE_MILLIS;
+    }
+
+    /** Lists the disks of the active agents, without those that are known to be of release 0.4.0. */
+    List<Long> listCoveringDisks() {
+        return localShard.getJurisdiction().listActiveBackups().stream()
+                .map(Topology.Backup::parseDiskId)
+                .filter(diskId -> agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent()).answersCoverageQueries)
+                .toList();
+    }
+
+    /** Runs {@code onCovered} if an agent soon confirms that it has the customer whom {@code arrival} has brought. */
+    void queryCoverage(MoveId arrival, Runnable onCovered) {
+        coverageCallbacks.putLast(arrival, onCovered);
+        if (coverageCallbacks.size() > MAX_QUEUED_REQUESTS) {
+            coverageCallbacks.pollFirstEntry();
+        }
+        for (long diskId : listCoveringDisks()) {
+            Set<MoveId> queries = agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent()).coverageQueries;
+            if (queries.size() < MAX_QUEUED_REQUESTS) {
+                queries.add(arrival);
+            }
+        }
     }
 
     public BackupErasures exchangeErasures(ExchangeErasures exchange) {
@@ -110,7 +139,27 @@ public final class BackupInbox {
                         .setHeader(header);
             }
         }
-        return answer.setHasMore(!agent.requests.isEmpty()).build();
+        exchangeCoverage(agent, exchange, answer);
+        return answer.setHasMore(!agent.requests.isEmpty() || !agent.coverageQueries.isEmpty())
+                .build();
+    }
+
+    private void exchangeCoverage(Agent agent, ExchangeErasures exchange, BackupErasures.Builder answer) {
+        agent.answersCoverageQueries = exchange.getAnswersCoverageQueries();
+        for (Arrival arrival : exchange.getCoveredArrivalsList()) {
+            Runnable onCovered = coverageCallbacks.remove(
+                    new MoveId(new Digest(arrival.getDigestHigh(), arrival.getDigestLow()), arrival.getAttempt()));
+            if (onCovered != null) {
+                onCovered.run();
+            }
+        }
+        while (answer.getCoverageQueriesCount() < MAX_COVERAGE_QUERIES_PER_POLL && !agent.coverageQueries.isEmpty()) {
+            MoveId arrival = agent.coverageQueries.removeFirst();
+            answer.addCoverageQueriesBuilder()
+                    .setDigestHigh(arrival.digest().high())
+                    .setDigestLow(arrival.digest().low())
+                    .setAttempt(arrival.attempt());
+        }
     }
 
     /** Lists the agents that have polled this process, and that its map lacks. */

@@ -89,7 +89,7 @@ public final class BorderInbox {
         this.border = border;
         this.driver = driver;
         this.locator = locator;
-        destination = new Destination(clock, counters, border, lostHolders);
+        destination = new Destination(clock, counters, border, lostHolders, driver);
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
         retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.Change;
@@ -30,12 +31,14 @@ final class Destination {
     private final Counters counters;
     private final Border border;
     private final LostHolders lostHolders;
+    private final MoveDriver driver;
 
-    Destination(LocalClock clock, Counters counters, Border border, LostHolders lostHolders) {
+    Destination(LocalClock clock, Counters counters, Border border, LostHolders lostHolders, MoveDriver driver) {
         this.clock = clock;
         this.counters = counters;
         this.border = border;
         this.lostHolders = lostHolders;
+        this.driver = driver;
     }
 
     void receiveDecision(OwnedCustomer customer, BorderMessage message) {
@@ -144,7 +147,15 @@ final class Destination {
             placement.setSettledAttempt(Math.max(attempt, placement.getSettledAttempt()));
         }
         Moves.recordSource(placement, attempt, border.getJurisdiction(message.getOriginNodeId()));
-        Completion acknowledge = committed -> acknowledgeDecision(message, committed);
+        boolean awaitsBackup = decision.getDecision() == Decision.DECISION_ACTIVATE
+                && driver.lacksBackup(customer.getDigest(), placement.build());
+        MoveId arrival = new MoveId(customer.getDigest(), attempt);
+        Completion acknowledge = committed -> {
+            acknowledgeDecision(message, committed, awaitsBackup);
+            if (committed && awaitsBackup) {
+                driver.getBackupInbox().queryCoverage(arrival, () -> acknowledgeDecision(message, true));
+            }
+        };
         if (placement.build().equals(customer.getPlacement())) {
             acknowledge.complete(true);
         } else {
@@ -205,9 +216,14 @@ final class Destination {
     }
 
     private void acknowledgeDecision(BorderMessage message, boolean complete) {
+        acknowledgeDecision(message, complete, /* awaitsBackup= */ false);
+    }
+
+    private void acknowledgeDecision(BorderMessage message, boolean complete, boolean awaitsBackup) {
         DecisionReply.Builder reply = DecisionReply.newBuilder()
                 .setDecision(message.getDecision().getDecision())
-                .setComplete(complete);
+                .setComplete(complete)
+                .setAwaitsBackup(awaitsBackup);
         border.sendReply(message, BorderMessage.newBuilder().setDecisionReply(reply));
     }
 }

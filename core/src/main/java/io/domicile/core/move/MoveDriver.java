@@ -34,6 +34,7 @@ import io.domicile.protocol.wire.ErasureRequest;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.DamagedCustomerException;
@@ -66,6 +67,9 @@ public final class MoveDriver {
     /** A finished erasure whose report has timed out keeps no task. This many are reported again per second. */
     private static final int ANNOUNCEMENT_PAGE_SIZE = 256;
 
+    /** The purges, and the moves that wait for the backup of one destination, each get this fraction of the limit of unfinished moves. */
+    private static final int BACKUP_WAIT_LIMIT_DIVISOR = 4;
+
     private final class Progress {
         final long number = progressCount++;
         final long startMillis = clock.getNowMillis();
@@ -84,6 +88,10 @@ public final class MoveDriver {
 
         /** The destination has refused to resume the previous stream. */
         boolean needsFullCopy;
+
+        /** The jurisdiction whose backup agents must store a snapshot before the customer's moves can finish, or null. */
+        @Nullable
+        String awaitedBackup;
 
         Progress(Digest digest) {
             task = scheduler.createTask(WorkClass.MOVE, () -> runStep(digest, this));
@@ -108,6 +116,9 @@ public final class MoveDriver {
 
     /** The keys of {@link #progressByCustomer}, without those that only announce an erasure. */
     private final NavigableMap<Long, Digest> movingCustomers = new TreeMap<>();
+
+    /** The number of customers by {@link Progress#awaitedBackup}. */
+    private final Map<String, Integer> backupWaitCounts = new HashMap<>();
 
     private final HeaderView header = new HeaderView();
     private final ProtoWriter batch = new ProtoWriter();
@@ -195,9 +206,38 @@ public final class MoveDriver {
         return slots != null && slots.getQueuedCount() >= QUEUE_FACTOR * settings.maxTransfers();
     }
 
-    /** Returns whether the unfinished moves, which accumulate while a holder is down, fill their share of the heap. */
+    /**
+     * Returns whether the unfinished moves, which accumulate while a holder is down, fill their share of the heap. Those that wait for a
+     * snapshot in a backup have their own limits, so that a full agent, or one abroad, cannot stop erasures.
+     */
     public boolean isAtUnfinishedMoveLimit() {
-        return progressByCustomer.size() >= settings.getUnfinishedMoveLimit();
+        int backupWaitCount =
+                backupWaitCounts.values().stream().mapToInt(Integer::intValue).sum();
+        return progressByCustomer.size() - backupWaitCount >= settings.getUnfinishedMoveLimit();
+    }
+
+    /** Returns whether too many moves to {@code destination} wait for its backup. The destination of a purge is this jurisdiction. */
+    public boolean isAtBackupWaitLimit(String destination) {
+        return backupWaitCounts.getOrDefault(destination, 0)
+                >= settings.getUnfinishedMoveLimit() / BACKUP_WAIT_LIMIT_DIVISOR;
+    }
+
+    /**
+     * Returns whether the sources of the moves that have brought a customer here must keep their backups, unless an agent confirms that
+     * it has the customer. This depends only on later moves, and never on the end of a move, so it cannot deadlock.
+     */
+    boolean lacksBackup(Digest digest, Placement placement) {
+        if (backupInbox.listCoveringDisks().isEmpty()) {
+            return false;
+        } else if (Customers.isResident(placement) || placement.getLost()) {
+            return true;
+        }
+        Move departure = Moves.findLastDeparture(placement);
+        if (departure == null || !Moves.mayAwaitDestinationBackup(departure)) {
+            return false;
+        }
+        Settlement settlement = findSettlement(digest, departure.getAttempt());
+        return settlement == null || !settlement.isDestinationCovered();
     }
 
     /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
@@ -399,6 +439,7 @@ public final class MoveDriver {
             closeTransfer(progress);
             // A further step of this task would run a second transfer beside that of the customer's next task.
             progress.task.cancelTask();
+            setAwaitedBackup(progress, null);
             progressByCustomer.remove(digest, progress);
             movingCustomers.remove(progress.number);
             return false;
@@ -408,11 +449,36 @@ public final class MoveDriver {
             progress.leader = leader;
         }
         OwnedCustomer customer = router.tryAcquire(digest);
+        if (customer != null) {
+            setAwaitedBackup(progress, findAwaitedBackup(customer, progress));
+        }
         long delayMillis = customer == null ? POLL_MILLIS : advance(customer, progress);
         if (delayMillis != 0) {
             progress.task.wakeTaskAt(clock.getNowMillis() + (delayMillis == PROPOSED ? POLL_MILLIS : delayMillis));
         }
         return delayMillis == 0;
+    }
+
+    private @Nullable String findAwaitedBackup(OwnedCustomer customer, Progress progress) {
+        for (Move move : customer.getPlacement().getMovesList().reversed()) {
+            Settlement settlement = progress.settlements.get(move.getAttempt());
+            if (!Moves.isFinished(move)
+                    && (move.getPurge()
+                            || (settlement != null && settlement.awaitsDestinationBackup(customer, move)))) {
+                return move.getDestinationJurisdiction();
+            }
+        }
+        return null;
+    }
+
+    private void setAwaitedBackup(Progress progress, @Nullable String jurisdiction) {
+        if (progress.awaitedBackup != null) {
+            backupWaitCounts.merge(progress.awaitedBackup, -1, Integer::sum);
+        }
+        progress.awaitedBackup = jurisdiction;
+        if (jurisdiction != null) {
+            backupWaitCounts.merge(jurisdiction, 1, Integer::sum);
+        }
     }
 
     private long advance(OwnedCustomer customer, Progress progress) {

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One leader's work on a decided move: it tells the destination, collects a statement from every holder, and finishes
  * the move. An aborted move needs the statements too: at the source they show that no replica still sends chunks.
+ * A backup agent keeps a customer who has moved until it is asked for its statement, which waits until the customer has a later backup.
  */
 final class Settlement {
     /** The moves that wait for a lost holder are spread over this time when it returns. */
@@ -88,6 +89,8 @@ final class Settlement {
     private int sendCount;
     private long nextDecisionMillis;
     private long nextHolderRequestMillis;
+    private boolean isDestinationCovered;
+    private boolean hasDeferredBackup;
     private long nextRetirementQueryMillis;
 
     Settlement(
@@ -134,9 +137,23 @@ final class Settlement {
             border.recordReply(message, sentHome);
             sendCount = 0;
             if (reply.getComplete()) {
+                boolean isNewlyCovered = !isDestinationCovered && !reply.getAwaitsBackup();
+                isDestinationCovered |= isNewlyCovered;
+                nextHolderRequestMillis = isNewlyCovered && hasDeferredBackup ? 0 : nextHolderRequestMillis;
                 completedDecision = sentDecision;
             }
         }
+    }
+
+    /** Returns whether the destination has said that the backups here need not keep the customer. */
+    boolean isDestinationCovered() {
+        return isDestinationCovered;
+    }
+
+    /** Returns whether the destination serves the customer, and the backups here must still keep it. */
+    boolean awaitsDestinationBackup(OwnedCustomer customer, Move move) {
+        return !awaitsDestination(move)
+                && listMissingHolders(customer, move).stream().anyMatch(holder -> mustKeepCustomer(holder, move));
     }
 
     void receiveRetirementReply(String jurisdiction) {
@@ -147,15 +164,21 @@ final class Settlement {
     long advance(OwnedCustomer customer, Move move, List<String> awaitedWitnesses) {
         long nowMillis = clock.getNowMillis();
         boolean awaitsDestination = awaitsDestination(move);
+        boolean awaitsBackup = awaitsDestinationBackup(customer, move);
         if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
             sendDecision(customer, move);
             nextDecisionMillis = nowMillis + ReplyTimer.computeRetryMillis(sendCount);
+        } else if (awaitsBackup && nowMillis >= nextDecisionMillis) {
+            sendDecision(customer, move);
+            nextDecisionMillis = nowMillis + computePollMillis(nowMillis);
         }
         List<Holder> missingHolders = listMissingHolders(customer, move);
         if (!missingHolders.isEmpty() && nowMillis >= nextHolderRequestMillis) {
             boolean hasAskedAll = true;
             for (Holder holder : missingHolders) {
-                hasAskedAll &= tryRequestStatement(customer, move, holder);
+                boolean isDeferred = mustKeepCustomer(holder, move);
+                hasDeferredBackup |= isDeferred;
+                hasAskedAll &= isDeferred || tryRequestStatement(customer, move, holder);
             }
             nextHolderRequestMillis =
                     nowMillis + (hasAskedAll ? STATEMENT_TIMEOUT_MILLIS : computePollMillis(nowMillis));
@@ -181,6 +204,9 @@ final class Settlement {
         if (awaitsDestination) {
             return nextDecisionMillis - nowMillis;
         }
+        if (awaitsBackup) {
+            return Math.min(nextDecisionMillis, nextHolderRequestMillis) - nowMillis;
+        }
         return missingHolders.isEmpty() ? MIN_HOLDER_POLL_MILLIS : nextHolderRequestMillis - nowMillis;
     }
 
@@ -198,7 +224,7 @@ final class Settlement {
             CertificateState refusal = refusals.get(new Disk(holder));
             if (replaced) {
                 obstacles.add(node + " disk " + Long.toHexString(holder.getDiskId()));
-            } else {
+            } else if (!mustKeepCustomer(holder, move)) {
                 obstacles.add(refusal == null ? node : describeRefusal(node, refusal));
             }
         }
@@ -208,6 +234,8 @@ final class Settlement {
         }
         if (awaitsDestination(move)) {
             obstacles.add(move.getDestinationJurisdiction());
+        } else if (awaitsDestinationBackup(customer, move)) {
+            obstacles.add("backup in " + move.getDestinationJurisdiction());
         }
         List<String> duplicateJurisdictions = customer.getPlacement().getDuplicateJurisdictionsList();
         listUnretiredJurisdictions(customer, move)
@@ -238,6 +266,10 @@ final class Settlement {
 
     private boolean awaitsDestination(Move move) {
         return hasDestination(move) && completedDecision != getDecision(move);
+    }
+
+    private boolean mustKeepCustomer(Holder holder, Move move) {
+        return BackupHolders.isBackup(holder) && Moves.mayAwaitDestinationBackup(move) && !isDestinationCovered;
     }
 
     private List<Holder> listMissingHolders(OwnedCustomer customer, Move move) {

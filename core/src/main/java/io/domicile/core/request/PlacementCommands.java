@@ -74,9 +74,16 @@ final class PlacementCommands {
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED, "too many moves to " + destination + " are waiting");
         }
-        if (request.hasStartMove()
-                && driver.isAtUnfinishedMoveLimit()
-                && !Moves.hasUnfinishedMoves(customer.getPlacement())) {
+        boolean addsCustomer = request.hasStartMove() && !Moves.hasUnfinishedMoves(customer.getPlacement());
+        if (addsCustomer && driver.isAtBackupWaitLimit(destination)) {
+            counters.count(Counter.MOVES_SHED);
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED,
+                    request.getStartMove().getPurge()
+                            ? "too many purges are unfinished; 'move list' shows what they wait for"
+                            : "too many moves wait for the backup in " + destination + "; see 'backup list'");
+        }
+        if (addsCustomer && driver.isAtUnfinishedMoveLimit()) {
             counters.count(Counter.MOVES_SHED);
             return Failures.create(
                     FailureCode.FAILURE_CODE_OVERLOADED,

@@ -59,11 +59,6 @@ final class QuarantineCommands {
         if (!placement.getLost()) {
             return placements.describe(placement);
         }
-        if (placement.getSettledAttempt() < placement.getArrivalAttempt()) {
-            return Failures.create(
-                    FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
-                    "the move that brought the lost customer is unfinished; see 'move list'");
-        }
         if (!command.getAcceptsLostKeys()) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
@@ -73,9 +68,14 @@ final class QuarantineCommands {
         // set.
         Placement.Builder resident = Quarantine.clearMark(placement.toBuilder())
                 .setResidence(Residence.RESIDENCE_RESIDENT)
-                .setEpoch(placement.getEpoch() + 1)
-                .setSettledAttempt(Math.max(
-                        placement.getSettledAttempt(), change.getHeader().getGeneration()));
+                .setEpoch(placement.getEpoch() + 1);
+        int generation = change.getHeader().getGeneration();
+        if (placement.getSettledAttempt() >= placement.getArrivalAttempt()) {
+            resident.setSettledAttempt(Math.max(placement.getSettledAttempt(), generation));
+        } else if (generation > placement.getArrivalAttempt()) {
+            // The source may keep its backup until this restore, and later moves must still wait for it.
+            resident.setPurgeGeneration(generation).setArrivalGeneration(placement.getArrivalAttempt());
+        }
         change.getHeaderBuilder()
                 .setPlacement(Quarantine.addReason(resident, QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
         return placements.describe(resident);

@@ -7,7 +7,6 @@ import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -121,25 +120,43 @@ class LostMovesIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The source's agent erases the history, and the destination's starts at the arrival",
-            withExceptions = KnownBugException.class)
-    void moveKeepsHistoryOfCustomerUnderHold() throws IOException {
+    void sourceExportsHistoryUntilDestinationHasBackupOfCustomerUnderHold() throws IOException {
         CLUSTER.runLocal("add-backup", "us");
         steps.openAccount("eu:held");
         steps.runCommand("put eu:held contract " + SECRET);
-        String time = steps.createRestorePoint();
+        String exportCommand = "backup export eu:held --region=eu-1 --at=" + steps.createRestorePoint();
         steps.runCommand("put eu:held contract amended");
+        steps.createRestorePoint();
+        steps.runCommand("customer hold add eu:held case-18 --blocks-move");
+        assertThat(steps.tryCommand("customer move eu:held --home=us-1").stderr())
+                .contains("hold_active");
         steps.runCommand("customer hold add eu:held case-18");
+        CLUSTER.runLocal("kill", "us-backup-0");
+        Curl europe = steps.createCurl("eu");
 
-        CommandResult move = steps.tryCommand("customer move eu:held --home=us-1 --wait");
+        String movePath = "eu:held/moves/"
+                + europe.sendRequest("POST", "eu:held/moves", "--data", Curl.formatHome("us-1"))
+                        .requireStatus(202)
+                        .getField("move_id");
 
-        steps.runCommand("backup create --region=us-1");
-        List<String> exports = Stream.of("eu-1", "us-1")
-                .map(region -> steps.tryCommand("backup export eu:held --region=%s --at=%s".formatted(region, time))
-                        .stdout())
-                .toList();
-        checkPromise(
-                () -> assertThat(exports).as("the exports after %s", move).anyMatch(export -> export.contains(SECRET)));
+        ClusterExtension.waitUntil(
+                "the move to wait only for the backup",
+                () -> europe.sendRequest("GET", movePath)
+                        .parseBody()
+                        .path("waiting_for")
+                        .toString()
+                        .equals("[\"backup in us\"]"));
+        steps.createRestorePoint();
+        assertThat(steps.runCommand(exportCommand)).contains(SECRET);
+        assertThat(steps.runCommand("backup export eu:held --region=eu-1 --departed"))
+                .contains("amended");
+        assertThat(steps.tryCommand("backup export eu:held --region=eu-1").stdout())
+                .isEmpty();
+        CLUSTER.runLocal("restart", "us-backup-0");
+        ClusterExtension.waitUntil(
+                "the end of the move",
+                () -> europe.sendRequest("GET", movePath).getField("state").equals("done"));
+        assertThat(steps.tryCommand(exportCommand).stdout()).isEmpty();
+        assertThat(steps.runCommand("customer hold list eu:held")).contains("case-18");
     }
 }

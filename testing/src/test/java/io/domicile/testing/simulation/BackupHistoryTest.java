@@ -56,7 +56,7 @@ class BackupHistoryTest {
             SimulatedBackupAgent agent = checkers.get(US).agent;
             writeDocuments(script, DOCUMENT_COUNT);
             agent.stop(false);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            BackupTest.moveUntilServed(script, EU, US);
             List<ChangeEvent> events = new ArrayList<>();
             agent.pageEditor = page -> {
                 events.addAll(page.getEventsList());
@@ -452,7 +452,7 @@ class BackupHistoryTest {
         agent.heldPages.clear();
     }
 
-    private static Request.Builder createRestore(FaultScript script, RestoreRecords.Builder part) {
+    static Request.Builder createRestore(FaultScript script, RestoreRecords.Builder part) {
         return script.customer
                 .createRequest()
                 .setRestoreRecords(part.setCustomerId(script.customer.id())
@@ -460,7 +460,7 @@ class BackupHistoryTest {
                                 .setValue(ByteString.copyFromUtf8("restored"))));
     }
 
-    private static void callOperator(FaultScript script, int jurisdiction, Request.Builder request) {
+    static void callOperator(FaultScript script, int jurisdiction, Request.Builder request) {
         Response response = script.await(script.startUnrecordedCall(jurisdiction, request.build()));
         assertThat(response.hasPlacement()).as("%s", response).isTrue();
     }

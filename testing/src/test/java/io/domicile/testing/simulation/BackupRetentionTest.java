@@ -57,7 +57,7 @@ class BackupRetentionTest {
 
             for (int round = 0; round < 15; round++) {
                 script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-                script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+                BackupTest.moveUntilServed(script, US, EU);
             }
 
             assertThat(agent.createReport().getProblem()).isEqualTo("the repository's volume is full");

@@ -138,7 +138,7 @@ class BackupTest {
             assertThat(agent.device.containsMarker(script.customer)).isFalse();
             assertThat(agent.createReport().getProblem()).contains("does not list the backup's repository as a holder");
 
-            editMap(script, known -> BackupEdits.addBackup(known, backup));
+            editMap(script, EU, known -> BackupEdits.addBackup(known, backup));
             awaitBackup(script, checker);
             agent.stop(false);
             int attempt = script.startMove(EU, US);
@@ -146,7 +146,7 @@ class BackupTest {
             assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly(backup.name());
 
             agent.device.retired = true;
-            editMap(script, known -> BackupEdits.retireBackup(known, "eu", backup.name()));
+            editMap(script, EU, known -> BackupEdits.retireBackup(known, "eu", backup.name()));
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
             agent.start();
             script.waitUntil(agent.getShard(script.customer.digest())::isRetired);
@@ -221,7 +221,7 @@ class BackupTest {
             SimulatedBackupAgent agent = checkers.get(US).agent;
             IntStream.range(0, 8).forEach(index -> script.write(EU, "key" + index, "v".repeat(1_000)));
             agent.holdsPagesWithEvents = true;
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            moveUntilServed(script, EU, US);
 
             for (int index = 0; index < 40; index++) {
                 script.write(US, "key", "value" + index);
@@ -267,9 +267,10 @@ class BackupTest {
             assertThat(readNewest(script, agent).getRecordsList()).isNotEmpty();
 
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            int returnAttempt = moveUntilServed(script, US, EU);
             agent.device.disk.setCapacityBytes(Long.MAX_VALUE);
 
+            script.waitForMove(returnAttempt, MoveState.MOVE_STATE_DONE);
             awaitBackup(script, checkers.get(EU));
         });
     }
@@ -501,6 +502,15 @@ class BackupTest {
         return snapshots;
     }
 
+    /** Returns the attempt of a move that cannot be done before the agent of {@code destination} has the customer. */
+    static int moveUntilServed(FaultScript script, int source, int destination) {
+        int attempt = script.startMove(source, destination);
+        script.waitUntil(() -> script.getMove(source, attempt)
+                .getWaitingForList()
+                .equals(List.of("backup in " + Scenario.JURISDICTIONS.get(destination))));
+        return attempt;
+    }
+
     static int startPurge(FaultScript script) {
         Request purge = script.customer
                 .createRequest()
@@ -532,8 +542,8 @@ class BackupTest {
         return result.join();
     }
 
-    private static void editMap(FaultScript script, Function<Topology, Topology.Jurisdiction> edit) {
-        MapEditor editor = new MapEditor(script.cluster, EU);
+    static void editMap(FaultScript script, int jurisdiction, Function<Topology, Topology.Jurisdiction> edit) {
+        MapEditor editor = new MapEditor(script.cluster, jurisdiction);
         editor.addEdit("change the backup agents", false, (topology, _) -> edit.apply(topology));
         script.waitUntil(() -> editor.findPendingEdit() == null);
     }

@@ -2,15 +2,18 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.testing.KnownBugException;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,7 +25,6 @@ class FullAgentErasureTest {
     private static final int OBSERVATION_MILLIS = 30_000;
 
     @Test
-    @ExpectedToFail(value = "Purges and erasures share one limit", withExceptions = KnownBugException.class)
     void acceptsErasureWhilePurgesWait() {
         runWithAgent(Math.toIntExact(SETTINGS.getUnfinishedMoveLimit()), (script, agent) -> {
             agent.device.disk.setCapacityBytes(agent.device.disk.getUsedBytes());
@@ -37,10 +39,30 @@ class FullAgentErasureTest {
 
             Response erasure = script.await(FullDiskErasureTest.startErasure(script, script.customer));
 
-            KnownBugException.throwIf(
-                    erasure.getFailure().getCode() == FailureCode.FAILURE_CODE_OVERLOADED,
-                    erasure.getFailure().getDetail());
             assertThat(erasure).matches(Response::hasMove);
+            script.waitForMoveReport(
+                    EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void refusesOnlyMovesToDestinationWhoseAgentIsDown() {
+        Topology topology = SimulatedBackupAgent.addBackup(
+                SimulatedBackupAgent.addBackup(ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT), EU), US);
+        int waitLimit = Math.toIntExact(SETTINGS.getUnfinishedMoveLimit() / 4);
+        FaultScript.runWithOnlyNeighbors(topology, waitLimit + 2, SETTINGS, script -> {
+            script.initializeCustomer();
+            List<Customer> neighbors = script.neighbors;
+            for (Customer neighbor : neighbors.subList(0, waitLimit)) {
+                assertThat(startMove(script, neighbor, "us")).matches(Response::hasMove);
+            }
+            script.runForMillis(5_000);
+
+            Response refusal = startMove(script, neighbors.getLast(), "us");
+
+            assertThat(refusal.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_OVERLOADED);
+            assertThat(startMove(script, neighbors.getLast(), "br")).matches(Response::hasMove);
+            assertThat(startMove(script, neighbors.get(waitLimit), "")).matches(Response::hasMove);
         });
     }
 
@@ -59,6 +81,11 @@ class FullAgentErasureTest {
             checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE));
             checkPromise(() -> assertThat(problem).as("the agent's problem").isNotEmpty());
         });
+    }
+
+    private static Response startMove(FaultScript script, Customer customer, String destination) {
+        return script.await(script.startUnrecordedCall(
+                TransferScript.createMove(customer, destination).build()));
     }
 
     private static void runWithAgent(int neighborCount, BiConsumer<FaultScript, SimulatedBackupAgent> steps) {

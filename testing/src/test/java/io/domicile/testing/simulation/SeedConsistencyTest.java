@@ -27,7 +27,6 @@ import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -385,32 +384,6 @@ class SeedConsistencyTest {
 
             List<Holder> holders = holdersOfOldDisk.get();
             assertThat(holders).isNotEmpty().allMatch(Holder::getRetired, "is retired");
-        });
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The source's agent erases its history before the destination's agent has a copy",
-            withExceptions = KnownBugException.class)
-    void keepsCopyOfCustomerWhoHasJustArrived() {
-        BackupScript.run(backups -> {
-            FaultScript script = backups.script;
-            long time = backups.waitForRestorePoint(US);
-            backups.getAgent(US).stop(false);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_ERASING);
-            script.runForMillis(15_000);
-
-            backups.restoreJurisdiction(US, time);
-
-            List<Device> devices = Stream.concat(
-                            script.cluster.nodes.stream().map(SimulatedNode::getDevice),
-                            Stream.of(backups.getAgent(EU).device, backups.getAgent(US).device))
-                    .toList();
-            KnownBugException.throwIf(
-                    devices.stream()
-                            .allMatch(device ->
-                                    device.listFilesWithMarker(script.customer).isEmpty()),
-                    "no node and no agent has the customer's records");
         });
     }
 

@@ -58,6 +58,9 @@ final class SimulatedBackupAgent {
     /** Sees each page of the feed, and may alter it. */
     UnaryOperator<ChangePage> pageEditor = UnaryOperator.identity();
 
+    /** Sees each poll for erasures, and may alter it. */
+    UnaryOperator<Request> pollEditor = UnaryOperator.identity();
+
     /** Sees each store at a start, before the shard does. */
     Consumer<RecordStore> storeEditor = _ -> {};
 
@@ -130,11 +133,13 @@ final class SimulatedBackupAgent {
 
     /** Returns all parts of one customer merged into one, or the default instance if the repository has no header. */
     BackupCustomer readCustomer(Digest digest, long time) {
+        return readCustomer(digest, BackupQuery.newBuilder().setTime(time));
+    }
+
+    BackupCustomer readCustomer(Digest digest, BackupQuery.Builder query) {
         BackupCustomer.Builder customer = BackupCustomer.newBuilder();
         BackupPage page = BackupPage.newBuilder()
-                .setNext(BackupQuery.newBuilder()
-                        .setTime(time)
-                        .setDigestHigh(digest.high())
+                .setNext(query.setDigestHigh(digest.high())
                         .setDigestLow(digest.low())
                         .setLastDigestHigh(digest.high())
                         .setLastDigestLow(digest.low())
@@ -299,7 +304,9 @@ final class SimulatedBackupAgent {
         @Override
         public void sendToShard(int nodeId, Request request, Consumer<Response> receiver) {
             processClient.submit(
-                    request, new ShardAddress(nodeId, index), response -> execute(() -> receiver.accept(response)));
+                    pollEditor.apply(request),
+                    new ShardAddress(nodeId, index),
+                    response -> execute(() -> receiver.accept(response)));
         }
 
         void execute(Runnable task) {
