@@ -38,20 +38,24 @@ final class ChainSelector {
                 .filter(chain -> chain.getCompleteTime() <= chain.getEndTime())
                 .toList();
         for (BackupChain chain : complete.reversed()) {
-            if (chain.getCompleteTime() <= time && time <= getLastCut(chain)) {
+            if (getFirstCut(chain) <= time && time <= getLastCut(chain)) {
                 return new Selection(BackupMatch.BACKUP_MATCH_EXACT, chain, time, 0);
             }
         }
         long nextTime = 0;
         for (BackupChain chain : complete.reversed()) {
-            if (chain.getCompleteTime() <= time) {
+            if (getFirstCut(chain) <= time) {
                 return new Selection(BackupMatch.BACKUP_MATCH_EARLIER, chain, getLastCut(chain), nextTime);
             } else if (chain.getTime() <= time || chain.equals(complete.getFirst())) {
-                return new Selection(BackupMatch.BACKUP_MATCH_LATER, chain, chain.getCompleteTime(), 0);
+                return new Selection(BackupMatch.BACKUP_MATCH_LATER, chain, getFirstCut(chain), 0);
             }
-            nextTime = chain.getCompleteTime();
+            nextTime = getFirstCut(chain);
         }
         return null;
+    }
+
+    private static long getFirstCut(BackupChain chain) {
+        return chain.getIsFilled() ? Math.max(chain.getTime(), chain.getUnfilledTime()) : chain.getCompleteTime();
     }
 
     static long getLastCut(BackupChain chain) {

@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.ReplacedRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
@@ -117,12 +118,45 @@ final class CustomerUpdate {
     }
 
     private void addChange(ChangeEvent change) {
-        change.getMutationsList().forEach(mutation -> addVersion(change, mutation, change.getTime()));
+        ReplacedRecords replaced = null;
+        for (StoredRecord mutation : change.getMutationsList()) {
+            if (!SystemKeys.isReplacedRecordsKey(Slice.copyOf(mutation.getKey()))) {
+                addVersion(change, mutation, change.getTime());
+            } else if (!mutation.getDeleted()) {
+                replaced = Slice.copyOf(mutation.getValue()).parseMessage(ReplacedRecords.parser());
+            }
+        }
+        // The complete_time of a stored snapshot is the commit time of a stored header at most.
+        if (chains != null || change.getTime() <= previous.source().getCommitTime()) {
+            fillSnapshot(change, replaced);
+        }
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
             lastWriteTime = change.getTime();
             mutations.add(PartRecords.encodeWrite(change, new Stamp(incarnation, change.getTime()), presentHeader));
         }
+    }
+
+    /** Stores the records that the last snapshot has omitted because {@code change} had replaced them, or notes that they are unknown. */
+    private void fillSnapshot(ChangeEvent change, @Nullable ReplacedRecords replaced) {
+        List<BackupChain> list = chains != null || isErased() ? loadChains() : repository.readChains(digest);
+        BackupChain chain = list.isEmpty() ? BackupChain.getDefaultInstance() : list.getLast();
+        if (chain.getIncarnation() != incarnation
+                || change.getTime() <= chain.getTime()
+                || change.getTime() > chain.getCompleteTime()) {
+            return;
+        }
+        BackupChain.Builder filled = loadChains().removeLast().toBuilder();
+        if (replaced != null) {
+            filled.setIsFilled(true);
+            replaced.getRecordsList().stream()
+                    .filter(record -> record.getVersion() <= chain.getVersion())
+                    .forEach(record ->
+                            mutations.add(Versions.encodeMutation(record, record.getVersion(), Stamp.forStart(chain))));
+        } else if (change.getMutationsList().stream().anyMatch(record -> !SystemKeys.isSystemKey(record.getKey()))) {
+            filled.setUnfilledTime(Math.max(chain.getUnfilledTime(), change.getTime()));
+        }
+        loadChains().add(filled.build());
     }
 
     private void addSnapshotPage(ChangeEvent page) {

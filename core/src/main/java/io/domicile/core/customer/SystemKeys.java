@@ -46,6 +46,8 @@ public final class SystemKeys {
     /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
     private static final byte JOURNAL_KIND = 'a';
 
+    private static final byte REPLACED_RECORDS_KIND = 'b';
+
     /** In ascending order: the results of idempotency keys, the creation, the holds, and the restores. */
     private static final String BACKED_UP_KINDS = "iklu";
 
@@ -53,9 +55,22 @@ public final class SystemKeys {
 
     /** The key of the {@code JournalRecord} of the change at {@code commitTime}. */
     public static ByteString forJournal(long commitTime) {
+        return createTimeKey(JOURNAL_KIND, commitTime);
+    }
+
+    /** The key of the {@code ReplacedRecords} of the change at {@code commitTime}. */
+    public static ByteString forReplacedRecords(long commitTime) {
+        return createTimeKey(REPLACED_RECORDS_KIND, commitTime);
+    }
+
+    public static boolean isReplacedRecordsKey(Slice key) {
+        return isSystemKey(key) && key.getLength() > 1 && key.getByte(1) == REPLACED_RECORDS_KIND;
+    }
+
+    private static ByteString createTimeKey(byte kind, long commitTime) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(JOURNAL_TIME_OFFSET + Long.BYTES)
                 .put(PREFIX)
-                .put(JOURNAL_KIND)
+                .put(kind)
                 .putLong(commitTime)
                 .array());
     }
@@ -79,8 +94,9 @@ public final class SystemKeys {
                 .orElse(null);
     }
 
-    public static boolean isJournalKey(ByteString key) {
-        return isSystemKey(key) && key.size() > 1 && key.byteAt(1) == JOURNAL_KIND;
+    /** Returns whether the record exists only for the feed of this jurisdiction, and can have old values. */
+    public static boolean isJournalKey(Slice key) {
+        return findJournalTime(key) != 0 || isReplacedRecordsKey(key);
     }
 
     /** Returns the commit time in a result of {@link #forJournal}, or 0 for any other key. */

@@ -5,6 +5,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
@@ -72,7 +73,7 @@ public final class BackupInbox {
 
     /** Returns false if the agent is not polling, or has too many requests. */
     boolean tryRequestStatement(long diskId, MoveId moveId, long decisionSequence) {
-        Agent agent = agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent());
+        Agent agent = getAgent(diskId);
         boolean hasSpace = agent.requests.size() < MAX_QUEUED_REQUESTS;
         if (hasSpace) {
             agent.requests.put(moveId, decisionSequence);
@@ -84,8 +85,23 @@ public final class BackupInbox {
     List<Long> listCoveringDisks() {
         return localShard.getJurisdiction().listActiveBackups().stream()
                 .map(Topology.Backup::parseDiskId)
-                .filter(diskId -> agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent()).answersCoverageQueries)
+                .filter(diskId -> getAgent(diskId).answersCoverageQueries)
                 .toList();
+    }
+
+    /** Tells the {@code ReplacedRecordWriter} up to which time every agent has all snapshots. */
+    void publishRestorePoint() {
+        long restorePoint = Long.MAX_VALUE;
+        if (localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            for (long diskId : listCoveringDisks()) {
+                restorePoint = Math.min(restorePoint, getAgent(diskId).report.getRestorePoint());
+            }
+        }
+        customers.getReplacedRecordWriter().setRestorePoint(restorePoint);
+    }
+
+    private Agent getAgent(long diskId) {
+        return agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent());
     }
 
     /** Runs {@code onCovered} if an agent soon confirms that it has the customer whom {@code arrival} has brought. */
@@ -95,7 +111,7 @@ public final class BackupInbox {
             coverageCallbacks.pollFirstEntry();
         }
         for (long diskId : listCoveringDisks()) {
-            Set<MoveId> queries = agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent()).coverageQueries;
+            Set<MoveId> queries = getAgent(diskId).coverageQueries;
             if (queries.size() < MAX_QUEUED_REQUESTS) {
                 queries.add(arrival);
             }
@@ -112,9 +128,7 @@ public final class BackupInbox {
                 .setIncarnation(incarnations.getCurrent())
                 .setMapVersion(localShard.getJurisdiction().version())
                 .setIsRetired(backup != null && backup.retired());
-        Agent agent = backup != null && backup.parseDiskId() == diskId
-                ? agentsByDiskId.computeIfAbsent(diskId, _ -> new Agent())
-                : agentsByDiskId.get(diskId);
+        Agent agent = backup != null && backup.parseDiskId() == diskId ? getAgent(diskId) : agentsByDiskId.get(diskId);
         if (backup == null && unlistedNames.size() < MAX_UNLISTED_NAMES) {
             unlistedNames.add(exchange.getDisk().getName());
         }

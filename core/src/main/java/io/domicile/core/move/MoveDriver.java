@@ -374,6 +374,7 @@ public final class MoveDriver {
 
     public void tick() {
         eraser.tick();
+        backupInbox.publishRestorePoint();
         transferLimit.recordTick(clock.getNowMillis());
         slotsByDestination
                 .values()

@@ -60,6 +60,7 @@ public final class Customers {
     private final IntSupplier journalRetentionSeconds;
     private final BooleanSupplier isSearchPending;
     private final JournalWriter journalWriter = new JournalWriter();
+    private final ReplacedRecordWriter replacedRecordWriter = new ReplacedRecordWriter();
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
 
     /** The number of keys of {@link #observers} by the low half of the digest. Each change searches this one array. */
@@ -136,6 +137,10 @@ public final class Customers {
 
     HybridClock getHybridClock() {
         return hybridClock;
+    }
+
+    public ReplacedRecordWriter getReplacedRecordWriter() {
+        return replacedRecordWriter;
     }
 
     /** Returns the value for the changes that this shard proposes now, which is 0 unless the feed is enabled. */
@@ -429,6 +434,10 @@ public final class Customers {
         if (committed.getJournalRetentionSeconds() == 0) {
             apply(committed);
         } else {
+            if (isServed(committed.getHeader().getPlacement()) && JournalWriter.isReplacement(previous, committed)) {
+                replacedRecordWriter.observeReplacement(
+                        committed.getDigest(), committed.getHeader().getCommitTime());
+            }
             apply(journalWriter.addRecord(previous, committed));
             journalWriter.clear();
         }

@@ -9,6 +9,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
@@ -133,7 +134,7 @@ public final class Export implements ChangeObserver {
         customers.readHeader(digest.high(), digest.low(), header);
         if (nextKey != null) {
             nextKey = scanSlice(nextKey, maxBytes, record -> {
-                boolean isOmitted = omitsJournal && SystemKeys.findJournalTime(record.getKey()) != 0;
+                boolean isOmitted = omitsJournal && SystemKeys.isJournalKey(record.getKey());
                 if (!isOmitted && !isExpired(record) && !hasChanged(record)) {
                     if (Deadlines.hasPassed(Timers.findDeadline(record), expiryCutoffMillis)) {
                         throw new ExpiredRecordException(List.of(record.getKey().toByteString()));
@@ -176,7 +177,7 @@ public final class Export implements ChangeObserver {
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
             if ((omitsSystemKeys && SystemKeys.isSystemKey(mutation.getKey()))
-                    || (omitsJournal && SystemKeys.isJournalKey(mutation.getKey()))) {
+                    || (omitsJournal && SystemKeys.isJournalKey(Slice.copyOf(mutation.getKey())))) {
                 continue;
             }
             Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());

@@ -50,8 +50,19 @@ final class JournalWriter {
     }
 
     private static long computeRecordExpiryMillis(ChangeView change) {
+        return computeRecordExpiryMillis(change.getHeader(), change.getJournalRetentionSeconds());
+    }
+
+    static long computeRecordExpiryMillis(HeaderView header, int retentionSeconds) {
         // The watermark follows a monotonic clock, which may be up to 10% fast.
-        return change.getHeader().getWatermarkMillis() + change.getJournalRetentionSeconds() * 1_100L;
+        return header.getWatermarkMillis() + retentionSeconds * 1_100L;
+    }
+
+    /** Returns whether any record may differ after {@code change}, so that the feed sends a snapshot. */
+    static boolean isReplacement(HeaderView previous, ChangeView change) {
+        return change.isClear()
+                || change.rewritesRecords()
+                || (previous.getSequence() != 0 && !Customers.isServed(previous.getPlacement()));
     }
 
     /** Zeroes or drops the contents of the last change. */
@@ -68,7 +79,7 @@ final class JournalWriter {
         if (previous.getSequence() == 0 && !change.isClear()) {
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_CREATION_VALUE);
             encodeMutations(change, version);
-        } else if (change.isClear() || change.rewritesRecords() || !Customers.isServed(previous.getPlacement())) {
+        } else if (isReplacement(previous, change)) {
             // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
         } else {
@@ -87,7 +98,7 @@ final class JournalWriter {
                         each.isDeleted(),
                         each.getExpiresAtMillis());
                 each.writeTo(valueWriter, JournalRecord.MUTATIONS_FIELD_NUMBER);
-            } else if (SystemKeys.isBackedUp(each.getKey())) {
+            } else if (SystemKeys.isBackedUp(each.getKey()) || SystemKeys.isReplacedRecordsKey(each.getKey())) {
                 valueWriter.writeBytes(JournalRecord.SYSTEM_KEYS_FIELD_NUMBER, each.getKey());
             }
         }

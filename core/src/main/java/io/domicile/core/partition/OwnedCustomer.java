@@ -401,6 +401,13 @@ public final class OwnedCustomer implements ExpiryContext {
                 Digest.isCatalog(digestHigh, digestLow) ? 0 : customers.getJournalRetentionSeconds();
         PartitionEntry entry =
                 partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange, journalRetentionSeconds);
+        if (Customers.isServed(getPlacement())
+                && customers
+                        .getReplacedRecordWriter()
+                        .needsReplacedRecords(entry.getChange(), journalRetentionSeconds)) {
+            Slice extended = ReplacedRecordWriter.addReplacedRecords(this, encodedChange, journalRetentionSeconds);
+            entry.wrapChange(leader.getTerm(), extended != null ? extended : encodedChange, journalRetentionSeconds);
+        }
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
         if ((change.isClear() || change.rewritesRecords()) ? !change.getHeader().hasPlacement() : raisesGeneration) {

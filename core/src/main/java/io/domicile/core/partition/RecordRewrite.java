@@ -134,7 +134,7 @@ final class RecordRewrite implements ChangeObserver {
                     record.toMessage().toBuilder()
                             .setValue(removeReadValues(record.getValue(), erasesReadNumbers))
                             .build());
-        } else if (SystemKeys.findJournalTime(key) == 0
+        } else if (!SystemKeys.isJournalKey(key)
                 && !Timers.isTimerKey(key)
                 && !key.toByteString().equals(SystemKeys.RESUME_POINT)) {
             record.writeTo(batch, Change.MUTATIONS_FIELD_NUMBER);

@@ -6,13 +6,19 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.backup.BackupException;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BackupVerification;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -30,9 +36,6 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The arrival's snapshot has only the newest records",
-            withExceptions = KnownBugException.class)
     void hasStateOfCustomerWhoArrivedDuringAbsenceOfAgent() {
         BackupScript.run(backups -> {
             backups.waitForRestorePoint(US);
@@ -41,9 +44,59 @@ class BackupCoverageTest {
             backups.script.waitUntil(() ->
                     backups.transfers.findBalance(US, backups.script.customer).isPresent());
 
+            long arrivalTime = backups.takeTime(US);
+            SimulatedClient client = backups.script.cluster.listClients(US).getFirst();
+            Stream.generate(() -> backups.script.startCall(client, backups.script.createPut("ledger", "entry")))
+                    .limit(3)
+                    .toList()
+                    .forEach(backups.script::await);
+
             long time = writeTwiceAndStartAgent(backups, US);
 
-            checkValue(backups.readExactValues(US, time), "first");
+            assertThat(backups.readExactValues(US, arrivalTime)).containsExactly("old");
+            assertThat(backups.readExactValues(US, time)).containsExactly("first", "entry");
+        });
+    }
+
+    @Test
+    void refusesStateOfArrivalWhoseRecordsAreTooLargeToRetain() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            String largeValue = "v".repeat(Limits.MAX_VALUE_BYTES);
+            script.write(EU, "key", largeValue);
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            BackupTest.moveUntilServed(script, EU, US);
+            script.write(US, "ledger", "entry");
+            long earlyTime = backups.takeTime(US);
+            script.write(US, "key", largeValue.toUpperCase(Locale.ROOT));
+
+            long time = writeTwiceAndStartAgent(backups, US);
+
+            assertThat(backups.readExactValues(US, earlyTime)).isEmpty();
+            assertThat(backups.readExactValues(US, time)).containsExactly("first", "entry");
+        });
+    }
+
+    @Test
+    void purgeErasesRecordsThatWritesAfterArrivalHaveReplaced() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            script.write(EU, "key", "passport number");
+            backups.getAgent(US).stop(false);
+            BackupTest.moveUntilServed(script, EU, US);
+            script.write(US, "key", "new");
+            Request.Builder purge = TransferScript.createMove(script.customer, "us");
+            purge.getStartMoveBuilder().setPurge(true);
+
+            MoveId purgeId =
+                    MoveId.parse(script.call(US, purge.build()).getMove().getMoveId());
+            backups.getAgent(US).start();
+
+            script.waitForMoveReport(US, purgeId.attempt(), MoveState.MOVE_STATE_DONE);
+            assertThat(script.cluster.listNodes(US))
+                    .noneMatch(node ->
+                            node.getDevice().disk.containsBytes("passport number".getBytes(StandardCharsets.UTF_8)));
         });
     }
 

@@ -38,7 +38,7 @@ class PurgeAndHoldTest {
     enum Bug {
         JOURNAL_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
-                new Edit("core.partition.RecordRewrite", "SystemKeys.findJournalTime(key) == 0", "true")),
+                new Edit("core.partition.RecordRewrite", "!SystemKeys.isJournalKey(key)", "true")),
         READ_VALUE_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
                 new Edit("core.partition.RecordRewrite", "hasReadValue ? result", "false ? result")),

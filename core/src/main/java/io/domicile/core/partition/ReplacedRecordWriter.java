@@ -1,0 +1,95 @@
+package io.domicile.core.partition;
+
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.ChangeView;
+import io.domicile.protocol.codec.ProtoWriter;
+import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.ReplacedRecords;
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.ReadLimitException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds {@link ReplacedRecords} to the changes that follow an arrival, a purge or a clearing restore, so that a backup agent that reads
+ * its snapshot late has every state. Each replica tracks those customers in memory. One that it forgets only gets a gap in the backup.
+ */
+public final class ReplacedRecordWriter {
+    private static final int MAX_CUSTOMER_COUNT = 16_384;
+
+    /** The commit times from which the feed needs a snapshot, in about ascending order. */
+    private final SequencedMap<Digest, Long> snapshotTimes = new LinkedHashMap<>();
+
+    private long restorePoint = Long.MAX_VALUE;
+
+    /** {@code time} is the lowest restore point of the agents, or {@link Long#MAX_VALUE} if no change may have replaced records. */
+    public void setRestorePoint(long time) {
+        restorePoint = time;
+        while (!snapshotTimes.isEmpty() && snapshotTimes.firstEntry().getValue() <= time) {
+            snapshotTimes.pollFirstEntry();
+        }
+    }
+
+    void observeReplacement(Digest digest, long commitTime) {
+        snapshotTimes.putLast(digest, commitTime);
+        if (snapshotTimes.size() > MAX_CUSTOMER_COUNT) {
+            snapshotTimes.pollFirstEntry();
+        }
+    }
+
+    /** An agent that is later than the journal's retention gets no changes anyway. */
+    boolean needsReplacedRecords(ChangeView change, int retentionSeconds) {
+        Long snapshotTime = snapshotTimes.isEmpty() ? null : snapshotTimes.get(change.getDigest());
+        return snapshotTime != null
+                && snapshotTime > restorePoint
+                && change.getHeader().getCommitTime() - snapshotTime < TimeUnit.SECONDS.toMicros(retentionSeconds)
+                && !change.isClear()
+                && !change.rewritesRecords();
+    }
+
+    /**
+     * Returns {@code encodedChange} with the records that it replaces. Returns null if it mutates no user record, or if those
+     * are unreadable or too large, which only leaves a gap in the backup.
+     */
+    static @Nullable Slice addReplacedRecords(OwnedCustomer customer, Slice encodedChange, int retentionSeconds) {
+        // The lookup of a pending record reuses the view of the log.
+        ChangeView change = new ChangeView().wrap(encodedChange);
+        ProtoWriter value = new ProtoWriter();
+        RecordView record = new RecordView();
+        boolean mutatesUserRecord = false;
+        try {
+            for (Slice key = change.readFirstKey(); key != null; key = change.readNextKey()) {
+                mutatesUserRecord |= !SystemKeys.isSystemKey(key);
+                if (!SystemKeys.isSystemKey(key) && customer.readLatestRecord(key, record)) {
+                    record.writeTo(value, ReplacedRecords.RECORDS_FIELD_NUMBER);
+                }
+                if (value.getLength() + change.getEncoded().getLength() > Limits.MAX_TRANSACTION_BYTES) {
+                    return null;
+                }
+            }
+        } catch (DamagedCustomerException | ReadLimitException _) {
+            return null;
+        }
+        if (!mutatesUserRecord) {
+            return null;
+        }
+        RecordView mutation = new RecordView();
+        mutation.getKey()
+                .wrap(SystemKeys.forReplacedRecords(change.getHeader().getCommitTime())
+                        .toByteArray());
+        mutation.getValue().wrap(value.getSlice());
+        // A delta needs a version above that of the preceding header.
+        mutation.setMetadata(
+                change.getHeader().getVersion() + 1,
+                false,
+                JournalWriter.computeRecordExpiryMillis(change.getHeader(), retentionSeconds));
+        ProtoWriter extended = new ProtoWriter();
+        change.writeWithMutation(extended, mutation);
+        return extended.getSlice();
+    }
+}
