@@ -1,5 +1,6 @@
 package io.domicile.core.backup;
 
+import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Statements;
@@ -52,6 +53,7 @@ final class ErasurePoller {
     private static final class NodeState {
         final ArrayDeque<BackupStatement> statements = new ArrayDeque<>();
         final List<Arrival> coveredArrivals = new ArrayList<>();
+        final List<DigestHeader> historyAnswers = new ArrayList<>();
         long dueMillis;
     }
 
@@ -156,6 +158,8 @@ final class ErasurePoller {
         }
         exchange.setAnswersCoverageQueries(true).addAllCoveredArrivals(state.coveredArrivals);
         state.coveredArrivals.clear();
+        exchange.addAllHistoryAnswers(state.historyAnswers);
+        state.historyAnswers.clear();
         state.dueMillis = Long.MAX_VALUE;
         cluster.sendToShard(
                 nodeId, Request.newBuilder().setExchangeErasures(exchange).build(), response -> {
@@ -169,7 +173,9 @@ final class ErasurePoller {
                     for (Arrival arrival : erasures.getCoverageQueriesList()) {
                         coverage.addQuery(new ArrivalCoverage.Query(nodeId, erasures.getIncarnation(), arrival));
                     }
-                    boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty();
+                    erasures.getHistoryQueriesList()
+                            .forEach(query -> state.historyAnswers.add(ForgottenCustomers.answerQuery(repository, query)));
+                    boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty() || !state.historyAnswers.isEmpty();
                     state.dueMillis = clock.getNowMillis() + (hasMore ? 0 : POLL_MILLIS);
                 });
     }

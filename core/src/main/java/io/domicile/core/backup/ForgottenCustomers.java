@@ -1,5 +1,7 @@
 package io.domicile.core.backup;
 
+import io.domicile.storage.DamagedCustomerException;
+import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.RecordStore;
@@ -23,6 +25,21 @@ final class ForgottenCustomers {
         this.repository = repository;
         this.reconciledIncarnation = reconciledIncarnation;
         passIncarnation = reconciledIncarnation;
+    }
+
+    /** Adds the last header to {@code query} if the customer was created here and has a history. The nodes have no header of it. */
+    static DigestHeader answerQuery(Repository repository, DigestHeader query) {
+        Digest digest = CustomerUpdate.getDigest(query);
+        StoredHeader header = repository.readHeader(digest);
+        boolean hasHistory;
+        try {
+            hasHistory = !repository.readChains(digest).isEmpty();
+        } catch (DamagedCustomerException _) {
+            hasHistory = true;
+        }
+        return hasHistory && header.isAtHome() && Moves.getArrivalGeneration(header.source()) == 0
+                ? query.toBuilder().setHeader(header.source()).build()
+                : query;
     }
 
     int getReconciledIncarnation() {

@@ -54,7 +54,7 @@ final class HistoryCleaner {
         if (header.incarnation() < progress.getPosition().getIncarnation()
                 && progress.getPosition().getFromTime() != 0
                 && progress.getPreviousFromTime() < progress.getEarliestTime()) {
-            // A recovery has forgotten the customer, so no erasure can name it.
+            // A recovery has forgotten the customer, and nobody has restored or erased it.
             repository.writeCustomer(digest, header, header.eraseHistory(), List.of());
             return null;
         }

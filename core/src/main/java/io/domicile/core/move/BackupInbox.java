@@ -1,5 +1,7 @@
 package io.domicile.core.move;
 
+import org.jspecify.annotations.Nullable;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -42,6 +44,8 @@ public final class BackupInbox {
         final LinkedHashMap<MoveId, Long> requests = new LinkedHashMap<>();
 
         final LinkedHashSet<MoveId> coverageQueries = new LinkedHashSet<>();
+
+        final HistoryLookups historyLookups = new HistoryLookups();
 
         boolean answersCoverageQueries = true;
         BackupReport report = BackupReport.getDefaultInstance();
@@ -87,6 +91,23 @@ public final class BackupInbox {
                 .map(Topology.Backup::parseDiskId)
                 .filter(diskId -> getAgent(diskId).answersCoverageQueries)
                 .toList();
+    }
+
+    /**
+     * Returns the last placement of a customer without a header whose creation a recovery has lost, or the default instance if no agent
+     * has such a history. Returns null until the agents have answered.
+     */
+    public @Nullable Placement pollForgottenPlacement(Digest digest) {
+        Placement result = Placement.getDefaultInstance();
+        for (long diskId : incarnations.getCurrent() == 0 ? List.<Long>of() : listCoveringDisks()) {
+            Placement answer = getAgent(diskId).historyLookups.pollPlacement(digest);
+            if (answer == null) {
+                result = null;
+            } else if (!answer.equals(Placement.getDefaultInstance())) {
+                return answer;
+            }
+        }
+        return result;
     }
 
     /** Tells the {@code ReplacedRecordWriter} up to which time every agent has all snapshots. */
@@ -154,6 +175,7 @@ public final class BackupInbox {
             }
         }
         exchangeCoverage(agent, exchange, answer);
+        agent.historyLookups.exchangeQueries(exchange, answer);
         return answer.setHasMore(!agent.requests.isEmpty() || !agent.coverageQueries.isEmpty())
                 .build();
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import java.util.Objects;
 import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
@@ -399,6 +400,11 @@ public final class CommandExecutor {
         }
         if (response == null) {
             response = describeAbsence(customer, request);
+        }
+        if (customer.getHeader().getSequence() == 0
+                && (Requests.isErase(request) || request.hasPrepareRestore())
+                && response.getFailure().getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND) {
+            response = Objects.requireNonNullElse(placements.markIfForgotten(customer), response);
         }
         if (request.hasLocate() && response.getFailure().getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             locator.locate(customer.getDigest(), response.getFailure(), responder);

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.partition.Completion;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
@@ -148,6 +149,33 @@ final class PlacementCommands {
                 .setVersion(change.getHeader().getVersion() + 1)
                 .setValue(ByteString.copyFromUtf8(command.getCustomerId())));
         return describe(placement);
+    }
+
+    /**
+     * Before an erasure or a restore of an unknown id, asks the backup agents for its history. If they have one, it proposes to mark the
+     * customer as lost, and the repeated request takes effect. Returns the retryable refusal, or null if the customer has never existed.
+     */
+    Response.@Nullable Builder markIfForgotten(OwnedCustomer customer) {
+        Placement last = driver.getBackupInbox().pollForgottenPlacement(customer.getDigest());
+        if (Placement.getDefaultInstance().equals(last)) {
+            return null;
+        } else if (last != null && customer.getLeader().isServing() && customer.admitsErasure()) {
+            Change.Builder change = customer.createChange();
+            Placement.Builder lost = Placement.newBuilder()
+                    .setLost(true)
+                    .setHome(last.getHome())
+                    .setEpoch(1)
+                    .setHasHolds(last.getHasHolds())
+                    .setBlocksMove(last.getBlocksMove());
+            Floors.forIncarnation(incarnations.getCurrent())
+                    .raiseCounters(change.getHeaderBuilder(), lost, clock.getWallMillis());
+            change.getHeaderBuilder().setPlacement(lost);
+            customer.propose(change, Completion.IGNORE);
+        }
+        return Failures.create(
+                FailureCode.FAILURE_CODE_MOVING,
+                "the nodes do not know the customer, and wait until every backup agent has said whether it has one whom a"
+                        + " recovery has lost; see 'backup list'");
     }
 
     Response.Builder rehome(OwnedCustomer customer, Request request, Change.Builder change) {

@@ -66,7 +66,6 @@ class LostHistoryIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The nodes have no header for the customer", withExceptions = KnownBugException.class)
     void restoresCustomerWhoseCreationIsLost() {
         assertThat(steps.runCommand("backup export eu:forgotten-restored --at=" + lostTime))
                 .contains("balance");
@@ -74,12 +73,10 @@ class LostHistoryIT {
         CommandResult restore = steps.tryCommand("backup restore eu:forgotten-restored --yes --at=" + lostTime);
 
         Optional<Long> balance = steps.findBalance("eu", "eu:forgotten-restored");
-        checkPromise(
-                () -> assertThat(balance).as("the balance after %s", restore).contains(RecoverySteps.INITIAL_BALANCE));
+        assertThat(balance).as("the balance after %s", restore).contains(RecoverySteps.INITIAL_BALANCE);
     }
 
     @Test
-    @ExpectedToFail(value = "The nodes have no header for the customer", withExceptions = KnownBugException.class)
     void erasesBackupOfCustomerWhoseCreationIsLost() {
         String exportCommand = "backup export eu:forgotten-erased --at=" + lostTime;
         assertThat(steps.runCommand(exportCommand)).contains(SECRET);
@@ -87,8 +84,8 @@ class LostHistoryIT {
         CommandResult erasure = steps.tryCommand("customer erase eu:forgotten-erased --wait");
 
         String exported = steps.tryCommand(exportCommand).stdout();
-        checkPromise(
-                () -> assertThat(exported).as("the export after %s", erasure).doesNotContain(SECRET));
+        assertThat(exported).as("the export after %s", erasure).doesNotContain(SECRET);
+        assertThat(steps.tryCommand("customer erase eu:never-created").stderr()).contains("customer_not_found");
     }
 
     @Test

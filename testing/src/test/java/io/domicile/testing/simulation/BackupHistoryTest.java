@@ -1,5 +1,7 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.wire.MoveStatus;
+import io.domicile.protocol.MoveId;
 import static io.domicile.testing.simulation.BackupTest.HOUR_SECONDS;
 import static io.domicile.testing.simulation.BackupTest.awaitBackup;
 import static io.domicile.testing.simulation.BackupTest.listValues;
@@ -236,6 +238,27 @@ class BackupHistoryTest {
 
             assertThat(listValues(agent.readCustomer(script.customer.digest(), time)))
                     .containsExactly("old");
+        });
+    }
+
+    @Test
+    void erasesCustomerWhoseCreationRecoveryHasLost() {
+        runWithoutChecker((script, agent) -> {
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, EU);
+            script.initializeCustomer();
+            script.waitForMoveReport(EU, startPurge(script), MoveState.MOVE_STATE_DONE);
+            awaitNewRestorePoint(script, agent);
+            agent.stop(false);
+            LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
+            Request erasure = TransferScript.createMove(script.customer, "").build();
+            assertThat(ExpirySteps.sendRequest(script, erasure).getFailure().getDetail())
+                    .contains("backup agent");
+            agent.start();
+
+            MoveStatus move = ExpirySteps.sendRequest(script, erasure).getMove();
+
+            script.waitUntil(() -> !agent.device.containsMarker(script.customer));
+            script.waitForMoveReport(EU, MoveId.parse(move.getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
         });
     }
 
