@@ -1,6 +1,5 @@
 package io.domicile.core.backup;
 
-import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Statements;
@@ -15,6 +14,7 @@ import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.ErasureStatement;
 import io.domicile.protocol.wire.ExchangeErasures;
 import io.domicile.protocol.wire.Holder;
@@ -174,8 +174,10 @@ final class ErasurePoller {
                         coverage.addQuery(new ArrivalCoverage.Query(nodeId, erasures.getIncarnation(), arrival));
                     }
                     erasures.getHistoryQueriesList()
-                            .forEach(query -> state.historyAnswers.add(ForgottenCustomers.answerQuery(repository, query)));
-                    boolean hasMore = erasures.getHasMore() || !state.statements.isEmpty() || !state.historyAnswers.isEmpty();
+                            .forEach(query ->
+                                    state.historyAnswers.add(ForgottenCustomers.answerQuery(repository, query)));
+                    boolean hasMore =
+                            erasures.getHasMore() || !state.statements.isEmpty() || !state.historyAnswers.isEmpty();
                     state.dueMillis = clock.getNowMillis() + (hasMore ? 0 : POLL_MILLIS);
                 });
     }

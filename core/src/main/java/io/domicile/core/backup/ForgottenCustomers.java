@@ -1,9 +1,9 @@
 package io.domicile.core.backup;
 
-import io.domicile.storage.DamagedCustomerException;
-import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.DigestHeader;
+import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -14,13 +14,24 @@ import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the feed of one partition into the repository, with one request at a time. Between two windows it repairs customers, and continues a {@link SnapshotRenewal}. */
 final class PartitionFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionFollower.class);
+
+    /** A renewal leaves this fraction of the repository's size free for new changes. */
+    private static final int RENEWAL_RESERVE_DIVISOR = 8;
+
+    private static final long RENEWAL_PAUSE_MILLIS = 60_000;
+
     private final AgentSettings settings;
+    private final int shardCount;
     private final LocalClock clock;
     private final Repository repository;
     private final RestorePoints restorePoints;
@@ -42,6 +53,7 @@ final class PartitionFollower {
     private boolean hasRequestedSnapshots;
     private boolean knowsIncarnation;
     private long dueMillis;
+    private long renewalResumeMillis;
     private String problem = "";
 
     PartitionFollower(
@@ -53,6 +65,7 @@ final class PartitionFollower {
             PartitionProgress start) {
         this.settings = settings;
         this.clock = clock;
+        shardCount = topology.shardCount();
         this.repository = repository;
         this.restorePoints = restorePoints;
         first = topology.getFirstDigest(start.getPartition());
@@ -150,6 +163,8 @@ final class PartitionFollower {
             delayRequest();
         } else if (!hasRequestedSnapshots) {
             receivePage(response.getChangePage());
+        } else if (snapshotWindow != null && isRenewing && !hasRoomForRenewal(response.getChangePage())) {
+            pauseRenewal(snapshotWindow, response.getChangePage());
         } else if (snapshotWindow != null && isRenewing) {
             receiveRenewalPage(response.getChangePage());
         } else if (snapshotWindow != null) {
@@ -230,6 +245,36 @@ final class PartitionFollower {
         }
     }
 
+    /** A new snapshot is stored beside the old one until the retention has passed. */
+    private boolean hasRoomForRenewal(ChangePage page) {
+        RecordStore store = repository.getStore();
+        long snapshotBytes = page.getEventsList().stream()
+                .filter(ChangeEvent::getFirst)
+                .mapToLong(event -> store.estimateCustomerBytes(getDigest(event)))
+                .sum();
+        return snapshotBytes == 0
+                || store.getSpareBytes()
+                        >= shardCount * (snapshotBytes + store.getStoredBytes() / RENEWAL_RESERVE_DIVISOR);
+    }
+
+    /** Drops {@code page}, except for the rest of a snapshot that {@code window} has continued. */
+    private void pauseRenewal(FeedWindow window, ChangePage page) {
+        if (renewalResumeMillis == 0) {
+            LOG.warn(
+                    "The volume lacks space for the new snapshots of partition {}, so its states stay unproven; enlarge it",
+                    progress.getPartition());
+        }
+        renewalResumeMillis = clock.getNowMillis() + RENEWAL_PAUSE_MILLIS;
+        isRenewalDue = false;
+        snapshotWindow = null;
+        if (!window.getSnapshot().getNextKey().isEmpty()) {
+            progress = SnapshotRenewal.continueAt(progress, getDigest(window).getSuccessor());
+            repairs.requestRepair(getDigest(window));
+            isRenewing = false;
+            receiveRepairPage(getDigest(window), page);
+        }
+    }
+
     private void receiveRenewalPage(ChangePage page) {
         storeCustomers(SnapshotRenewal.includePresentCommits(page), null);
         FeedWindow window = page.getWindow();
@@ -283,7 +328,10 @@ final class PartitionFollower {
         if (page.getEndsWindow()) {
             progress = TimeJumps.recordWindow(progress, page);
             boolean hasAdvanced = finishWindow(page.getWindow());
-            isRenewalDue = hasAdvanced && progress.hasRenewalPosition() && page.getHasEveryChange();
+            isRenewalDue = hasAdvanced
+                    && progress.hasRenewalPosition()
+                    && page.getHasEveryChange()
+                    && (renewalResumeMillis == 0 || clock.getNowMillis() >= renewalResumeMillis);
         } else {
             progress = progress.toBuilder()
                     .setPosition(progress.getPosition().toBuilder().setWindow(page.getWindow()))

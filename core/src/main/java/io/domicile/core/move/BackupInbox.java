@@ -1,7 +1,5 @@
 package io.domicile.core.move;
 
-import org.jspecify.annotations.Nullable;
-import io.domicile.protocol.wire.Placement;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
@@ -17,6 +15,7 @@ import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ExchangeErasures;
+import io.domicile.protocol.wire.Placement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the requests for statements until a backup agent polls for them, and its last report. A settlement repeats its request, so

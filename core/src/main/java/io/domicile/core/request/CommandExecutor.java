@@ -1,6 +1,5 @@
 package io.domicile.core.request;
 
-import java.util.Objects;
 import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
@@ -38,6 +37,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Runs a request at the customer's accepting home. A read sees applied state. */

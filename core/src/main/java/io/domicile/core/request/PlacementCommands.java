@@ -1,10 +1,10 @@
 package io.domicile.core.request;
 
-import io.domicile.core.partition.Completion;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;

@@ -53,6 +53,7 @@ public interface Disk {
 
     void syncDirectory();
 
+    /** Returns the free space for further files, which is 0 without a free inode. */
     long getUsableBytes();
 
     /** Returns the file system's block size: the unit in which a range becomes unreadable, and is repaired. */

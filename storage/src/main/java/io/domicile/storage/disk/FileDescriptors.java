@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class FileDescriptors {
     /** The size of a store segment. */
-    private static final long BYTES_PER_DESCRIPTOR = 16 << 20;
+    static final long BYTES_PER_DESCRIPTOR = 16 << 20;
 
     /** A measurement lists all open descriptors. Its cost and the reserves grow with the limit, and so does its validity. */
     private static final long VALIDITY_NANOS_PER_DESCRIPTOR = 10_000;

@@ -247,7 +247,9 @@ public final class FileDisk implements Disk {
     @Override
     public long getUsableBytes() {
         try {
-            return Math.min(fileStore.getUsableSpace(), FileDescriptors.getUsableBytes());
+            // Each further segment needs an inode, like a descriptor.
+            long inodeBytes = SystemCalls.countFreeInodes(directory) * FileDescriptors.BYTES_PER_DESCRIPTOR;
+            return Math.min(fileStore.getUsableSpace(), Math.min(inodeBytes, FileDescriptors.getUsableBytes()));
         } catch (IOException e) {
             throw describeFailure("read the usable space of", directory, e);
         }

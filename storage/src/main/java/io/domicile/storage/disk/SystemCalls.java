@@ -17,7 +17,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** File operations of Linux that the JDK lacks. Each opens its file by path, since a channel hides its descriptor. */
+/** File operations of Linux that the JDK lacks. Each finds its file by path, since a channel hides its descriptor. */
 final class SystemCalls {
     /** On a file system without fallocate(2), the C library's posix_fallocate reads the file's existing blocks. */
     private static final int O_RDWR = 2;
@@ -33,6 +33,12 @@ final class SystemCalls {
     private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
+    /** The size of {@code struct statvfs}, and the offsets of {@code f_files} and {@code f_favail}. */
+    private static final int STATVFS_BYTES = 112;
+
+    private static final int INODE_COUNT_OFFSET = 40;
+    private static final int FREE_INODE_COUNT_OFFSET = 56;
+
     private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
     private static final MemoryLayout STATE_LAYOUT = Linker.Option.captureStateLayout();
     private static final long ERRNO_OFFSET = STATE_LAYOUT.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
@@ -42,6 +48,7 @@ final class SystemCalls {
     private static final MethodHandle DUPLICATE = linkFunction("fcntl", JAVA_INT, JAVA_INT, JAVA_INT);
     private static final MethodHandle FLOCK = linkFunction("flock", JAVA_INT, JAVA_INT);
     private static final MethodHandle IOCTL = linkFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
     private static final MethodHandle POSIX_FALLOCATE = linkFunction("posix_fallocate", JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle SYNC_FILE_RANGE =
             linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -85,6 +92,27 @@ final class SystemCalls {
         }
     }
 
+    /** Returns how many more files the file system of {@code path} can hold, up to {@link Integer#MAX_VALUE}. It needs no descriptor. */
+    static int countFreeInodes(Path path) throws IOException {
+        int errno;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment state = arena.allocate(STATE_LAYOUT);
+            MemorySegment result = arena.allocate(STATVFS_BYTES, Long.BYTES);
+            if ((int) STATVFS.invokeExact(state, encodePath(arena, path), result) == 0) {
+                long freeCount = result.get(JAVA_LONG, FREE_INODE_COUNT_OFFSET);
+                // A file system without a limit, such as Btrfs, reports no inodes at all.
+                return result.get(JAVA_LONG, INODE_COUNT_OFFSET) == 0
+                                || Long.compareUnsigned(freeCount, Integer.MAX_VALUE) > 0
+                        ? Integer.MAX_VALUE
+                        : (int) freeCount;
+            }
+            errno = getErrno(state);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call the C library for " + path, e);
+        }
+        throw new IOException(Errno.describeErrno(errno));
+    }
+
     /** Implements {@link FileDisk#tryLockDirectory}. The lock belongs to the open file, which a duplicate of the descriptor keeps. */
     static @Nullable Closeable tryLockDirectory(Path path, boolean isShared) throws IOException {
         int[] lockDescriptor = {-1};
@@ -111,8 +139,7 @@ final class SystemCalls {
         int errno;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE_LAYOUT);
-            MemorySegment pathText = arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
-            int descriptor = (int) OPEN.invokeExact(state, pathText, accessMode | O_CLOEXEC);
+            int descriptor = (int) OPEN.invokeExact(state, encodePath(arena, path), accessMode | O_CLOEXEC);
             errno = descriptor < 0 ? getErrno(state) : operation.invoke(state, descriptor);
             if (descriptor >= 0 && (int) CLOSE.invokeExact(state, descriptor) != 0 && errno == 0) {
                 errno = getErrno(state);
@@ -123,6 +150,10 @@ final class SystemCalls {
         if (errno != 0) {
             throw new IOException(Errno.describeErrno(errno));
         }
+    }
+
+    private static MemorySegment encodePath(Arena arena, Path path) {
+        return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
     }
 
     private static int getErrno(MemorySegment callState) {

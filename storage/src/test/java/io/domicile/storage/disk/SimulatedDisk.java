@@ -343,7 +343,7 @@ public final class SimulatedDisk {
     }
 
     long getUsableBytes() {
-        return Math.max(0, capacityBytes - getUsedBytes());
+        return hasFreeInode() ? Math.max(0, capacityBytes - getUsedBytes()) : 0;
     }
 
     /** Schedules the start or the completion of a task, each of which takes half of the task's duration. */

@@ -1,7 +1,5 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.protocol.wire.MoveStatus;
-import io.domicile.protocol.MoveId;
 import static io.domicile.testing.simulation.BackupTest.HOUR_SECONDS;
 import static io.domicile.testing.simulation.BackupTest.awaitBackup;
 import static io.domicile.testing.simulation.BackupTest.listValues;
@@ -17,12 +15,14 @@ import io.domicile.core.backup.BackupStates;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.MoveStatus;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.PrepareRestore;
@@ -33,7 +33,6 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +42,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup agent keeps a history until its successor is durable, and publishes no restore point that lacks a customer's writes. */
 class BackupHistoryTest {
@@ -373,7 +371,6 @@ class BackupHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The renewal stores a second copy", withExceptions = KnownBugException.class)
     void renewalLeavesRoomForNewChanges() {
         runWithoutChecker((script, agent) -> {
             script.initializeCustomer();
@@ -386,10 +383,14 @@ class BackupHistoryTest {
 
             script.runForMillis(30_000);
 
-            KnownBugException.throwIf(
-                    !agent.createReport().getProblem().isEmpty(),
-                    agent.createReport().getProblem());
-            awaitNewRestorePoint(script, agent);
+            assertThat(agent.createReport().getProblem()).isEmpty();
+            script.write(EU, "key", "new");
+            long time = awaitNewRestorePoint(script, agent);
+            assertThat(listValues(readNewest(script, agent))).contains("new");
+            assertThat(agent.createReport().getUnprovenTime()).isEqualTo(time);
+            agent.device.disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitUntil(() -> agent.createReport().getUnprovenTime()
+                    < agent.createReport().getRestorePoint());
         });
     }
 

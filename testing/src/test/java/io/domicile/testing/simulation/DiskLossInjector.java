@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import io.domicile.client.internal.ShardAddress;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -106,7 +107,7 @@ final class DiskLossInjector {
         node.getDevice().corrupted = true;
         List<DamageOnRead> faults =
                 node.getShards().stream().map(shard -> shard.damageOnRead).toList();
-        faults.forEach(fault -> fault.scheduleDamage(SystemKeys::isJournalKey));
+        faults.forEach(fault -> fault.scheduleDamage(key -> SystemKeys.isJournalKey(Slice.copyOf(key))));
         active.addFault(node.machine.jurisdiction, "journal damage of " + node.getDevice(), durationMillis, () -> {
             cluster.environment.addCount(
                     "damaged_journal_reads",

@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,11 +11,9 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup agent that cannot store changes says so, and does not prevent erasures. */
 class FullAgentErasureTest {
@@ -67,7 +64,6 @@ class FullAgentErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The store measures only free bytes", withExceptions = KnownBugException.class)
     void reportsProblemAndErasesWithoutFreeInode() {
         runWithAgent(0, (script, agent) -> {
             agent.device.disk.setMaxFileCount(agent.device.disk.listPaths().size());
@@ -78,8 +74,8 @@ class FullAgentErasureTest {
             script.runForMillis(OBSERVATION_MILLIS);
 
             MoveState state = script.getMove(EU, attempt).getState();
-            checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE));
-            checkPromise(() -> assertThat(problem).as("the agent's problem").isNotEmpty());
+            assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE);
+            assertThat(problem).as("the agent's problem").isNotEmpty();
         });
     }
 
