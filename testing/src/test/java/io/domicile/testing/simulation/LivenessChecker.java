@@ -277,8 +277,10 @@ final class LivenessChecker {
     private String findUnfinishedMove() {
         for (Customer customer : customers) {
             PlacementTracker tracker = cluster.monitor.getTracker(customer);
+            boolean awaitsBackup = tracker.awaitsOperator()
+                    && !cluster.maps.getMap(0).backups().isEmpty();
             for (TrackedMove move : tracker.getMoves()) {
-                if (!TrackedMove.isFinished(move.state)) {
+                if (!TrackedMove.isFinished(move.state) && !awaitsBackup) {
                     return move + " is not finished";
                 }
             }
@@ -288,7 +290,7 @@ final class LivenessChecker {
                         && (header.getWork().hasIntent() || header.getWork().getOpenDecisionCount() > 0)) {
                     return customer + " has an unfinished transaction in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
-                if (header != null && header.getHasUnfinishedMoves()) {
+                if (header != null && header.getHasUnfinishedMoves() && !awaitsBackup) {
                     return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
             }

@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
@@ -97,6 +98,15 @@ final class PlacementTracker {
                         && latestHeaders[index].getPlacement().getLost())
                 .map(TrackedMove::getJurisdictionMask)
                 .reduce(TrackedMove.getJurisdictionMask(owner), (first, second) -> first | second);
+    }
+
+    /** Returns whether the customer is lost or quarantined, so that no agent can copy it, and its former homes keep their backups. */
+    boolean awaitsOperator() {
+        return Arrays.stream(latestHeaders)
+                .filter(Objects::nonNull)
+                .map(CustomerHeader::getPlacement)
+                .anyMatch(placement -> placement.getLost()
+                        || (Customers.isResident(placement) && Quarantine.isQuarantined(placement)));
     }
 
     Collection<TrackedMove> getMoves() {

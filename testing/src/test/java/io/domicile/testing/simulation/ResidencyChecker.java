@@ -106,8 +106,8 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     /** Describes a copy outside the allowed jurisdictions, on restored disks too. Returns null if there is none. */
     String findForbiddenCopy() {
         for (Customer customer : customers) {
-            for (Device device : listAllDevices()) {
-                PlacementTracker tracker = trackers.get(customer.index());
+            PlacementTracker tracker = trackers.get(customer.index());
+            for (Device device : tracker.awaitsOperator() ? devices : listAllDevices()) {
                 if (holdsForbiddenCopy(
                         device,
                         customer,
