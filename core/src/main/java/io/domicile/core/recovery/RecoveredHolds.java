@@ -59,7 +59,7 @@ final class RecoveredHolds {
                 .filter(record -> record.location().jurisdiction().equals(copy.jurisdiction())
                         && record.location().attempt()
                                 > copy.header().getPlacement().getAttempt())
-                .max(Comparator.comparing(
+                .max(Comparator.comparingInt(
                                 (ForeignRecord record) -> record.location().attempt())
                         .thenComparing(
                                 record -> record.summary().getDepartureHolds().getHasHolds()))
