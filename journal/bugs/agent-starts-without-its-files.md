@@ -16,8 +16,9 @@ size with a zeroed footer left the marker `damaged` behind; a refused start now 
 
 A third model found that the search for segments failed at an unreadable `lost+found`, and that deleting `first-start.json`, which was the first way to confirm a move, let
 an agent without any store start empty. The search now lists only the stores, and the confirmation is a file of its own.
+An agent of 0.4.0 that had lost all its stores still looked new. `backup add` now writes `never-started`, without which no start creates a store.
 
-**Cost.** After a move, the operator must destroy the old volume and create `former-volume-destroyed`; no receipt records this. A move, or the absence of all stores, that is missed at the first start of
+**Cost.** After a move, the operator must destroy the old volume and create `former-volume-destroyed`; no receipt records this. An agent that 0.4.0 has added and never run needs `touch never-started`. A move that is missed at the first start of
 this version stays unnoticed, as does one where the agent cannot write to its own directory.
 
-**Test.** `BackupStartIT.looksForSegmentsOnlyInItsStores`, `BackupStartIT.refusesToStartWithoutAStore`, `refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded`, the `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.
+**Test.** `BackupStartIT.refusesToStartWithoutAnyStoreAlthoughNoStartIsRecorded`, `BackupStartIT.looksForSegmentsOnlyInItsStores`, `BackupStartIT.refusesToStartWithoutAStore`, `refusesToStartWithoutOneOfTwoStoresAlthoughNoStartIsRecorded`, the `keepsItsRepositoryIf...` tests and `startsOnACopyOnlyOnceTheOriginalIsDestroyed`.

@@ -8,6 +8,7 @@ import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.UnlistedJurisdictions;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
+import io.domicile.server.pki.ExpiryWarner;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.Identity;
 import io.domicile.transport.TlsContexts;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's key, certificate and trusted authorities, which follow their files. Thread-safe. */
 final class NodeCertificates implements Signer {
-    static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
-    private static final Duration EXPIRY_WARNING_INTERVAL = Duration.ofHours(6);
     private static final Logger LOG = LoggerFactory.getLogger(NodeCertificates.class);
 
     /** The checked contents of the files. {@code expiries} has the keys {@code node} and {@code ca-<jurisdiction>}. */
@@ -42,9 +40,9 @@ final class NodeCertificates implements Signer {
     private final Map<String, Path> caFiles;
     private final UnlistedJurisdictions unlistedJurisdictions;
     private final NodeTls tls;
+    private final ExpiryWarner expiryWarner = new ExpiryWarner(LOG);
     private volatile Snapshot current;
     private List<Optional<ByteString>> lastFileContents;
-    private Instant nextWarning = Instant.MIN;
     private volatile boolean hasRejectedFiles;
 
     /** Reads the files. A mismatch is an {@link IllegalArgumentException} whose message is for the operator. */
@@ -99,7 +97,7 @@ final class NodeCertificates implements Signer {
             tls.replaceCertificates(renewed.tls());
             current = renewed;
             hasRejectedFiles = false;
-            nextWarning = Instant.MIN;
+            expiryWarner.resetInterval();
             LOG.info("Reloaded the certificate files; expiries: {}", renewed.expiries());
         } catch (IOException | RuntimeException e) {
             hasRejectedFiles = true;
@@ -112,17 +110,8 @@ final class NodeCertificates implements Signer {
         lastFileContents = contents;
     }
 
-    /** Logs the certificates that expire within {@link #EXPIRY_WARNING_PERIOD}, at most every six hours. */
-    synchronized void warnBeforeExpiry(Instant now) {
-        if (now.isBefore(nextWarning)) {
-            return;
-        }
-        nextWarning = now.plus(EXPIRY_WARNING_INTERVAL);
-        getExpiries().forEach((name, expiry) -> {
-            if (now.plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
-                LOG.warn("Certificate '{}' expires at {}; replace its file, which needs no restart", name, expiry);
-            }
-        });
+    void warnBeforeExpiry(Instant now) {
+        expiryWarner.warnBeforeExpiry(getExpiries(), now);
     }
 
     /** An element is empty if its file is unreadable. */

@@ -93,6 +93,7 @@ public record BackupInstaller(
         ClusterProvisioner.writeSecret(files.getSecretFile(), Files.readString(directory.getSecretFile()));
         CommandFiles.writeJson(files.getConfigFile(), new AgentFiles.Config(logFile, memoryMib));
         Files.createDirectories(files.findDataDirectory());
+        Files.write(files.getNeverStartedFile(), new byte[0]);
         // Written last, so it marks a complete directory.
         CommandFiles.writeJson(
                 files.findLabelFile(),

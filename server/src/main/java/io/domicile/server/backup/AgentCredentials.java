@@ -5,10 +5,13 @@ import io.domicile.core.host.Signer;
 import io.domicile.protocol.wire.CertificateState;
 import io.domicile.protocol.wire.Signed;
 import io.domicile.server.pki.Credential;
+import io.domicile.server.pki.ExpiryWarner;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.TlsContexts;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,7 @@ final class AgentCredentials implements Signer {
 
     private final AgentFiles files;
     private final TlsContexts tls;
+    private final ExpiryWarner expiryWarner = new ExpiryWarner(LOG);
     private volatile Credential credential;
     private List<Optional<ByteString>> lastContents;
 
@@ -43,6 +47,11 @@ final class AgentCredentials implements Signer {
         return credential.getCertificateState(wallMillis);
     }
 
+    void warnBeforeExpiry() {
+        expiryWarner.warnBeforeExpiry(
+                Map.of("backup", credential.certificate().getNotAfter().toInstant()), Instant.now());
+    }
+
     synchronized void reloadChangedFiles() {
         List<Optional<ByteString>> contents = readContents();
         if (contents.equals(lastContents)) {
@@ -53,6 +62,7 @@ final class AgentCredentials implements Signer {
             Credential renewed = Credential.read(files.getCertFile(), files.getKeyFile());
             tls.replaceCertificates(loadContexts());
             credential = renewed;
+            expiryWarner.resetInterval();
             LOG.info("Reloaded the certificate files");
         } catch (IOException | IllegalArgumentException e) {
             LOG.error("The changed certificate files are invalid, so the previous ones stay in use: {}", e.toString());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * backup.json                        the settings
  * cluster.json, cluster.secret       the agent keeps the maps up to date
  * ca.pem, backup.pem, backup.key     read again when they change
+ * never-started                      the first start may create the stores, and then deletes this file
  * first-start.json                   the stores exist, and which file the label is
  * DATA_DIRECTORY/repository.json     the identity of the repository
  * DATA_DIRECTORY/store-N/            the store of each shard
@@ -74,6 +75,10 @@ public record AgentFiles(Path directory) {
     /** The operator creates it to attest that the volume from which the repository was moved is destroyed. */
     Path getMoveConfirmationFile() {
         return directory.resolve("former-volume-destroyed");
+    }
+
+    public Path getNeverStartedFile() {
+        return directory.resolve("never-started");
     }
 
     Path getFirstStartFile() {

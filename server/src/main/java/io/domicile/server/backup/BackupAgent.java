@@ -120,6 +120,7 @@ public final class BackupAgent {
             while (true) {
                 Thread.sleep(MAINTENANCE_INTERVAL);
                 credentials.reloadChangedFiles();
+                credentials.warnBeforeExpiry();
                 Topology topology = client.getTopology();
                 requireSupportedLevel(topology);
                 storeTopology(topology);

@@ -28,16 +28,20 @@ record RepositoryCheck(AgentFiles files) {
     void requireOriginalFiles(int shardCount) throws IOException {
         boolean isRecorded = Files.exists(files.getFirstStartFile());
         boolean hasStarted = isRecorded || hasSegments(shardCount);
+        boolean mayLackStores = !hasStarted && Files.exists(files.getNeverStartedFile());
         for (int index = 0; index < shardCount; index++) {
             Path store = files.findStoreDirectory(index);
             Optional<Path> missingFile = Files.isDirectory(store)
                     ? SegmentStore.findMissingFile(FileDisk.openReadOnly(store), /* mayBeNew= */ !hasStarted)
                             .map(store::resolve)
-                    : Optional.of(store).filter(_ -> hasStarted);
+                    : Optional.of(store).filter(_ -> !mayLackStores);
             if (missingFile.isPresent()) {
                 throw new IllegalArgumentException(missingFile.get()
                         + " is missing or damaged, and nothing was changed; put the file back, or else run 'backup add' with a new name,"
-                        + " and 'backup remove' once this repository is destroyed");
+                        + " and 'backup remove' once this repository is destroyed"
+                        + (hasStarted
+                                ? ""
+                                : "; if this agent has never run, run: touch " + files.getNeverStartedFile()));
             }
         }
         if (isRecorded
@@ -57,6 +61,7 @@ record RepositoryCheck(AgentFiles files) {
                 DataDirectory.replaceFile(files.getFirstStartFile(), StrictJson.encodeIndented(describeLabel()));
                 Files.deleteIfExists(files.getMoveConfirmationFile());
             }
+            Files.deleteIfExists(files.getNeverStartedFile());
         } catch (IOException e) {
             // A full volume must not stop the erasures.
             LOG.warn("Cannot record the first start, so the next one cannot notice a missing store: {}", e.toString());

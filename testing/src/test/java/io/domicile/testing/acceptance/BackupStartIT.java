@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.local.LocalOptions;
+import io.domicile.server.backup.AgentFiles;
 import io.domicile.testing.harness.DataFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +60,37 @@ class BackupStartIT {
         Path usedStore = findSegments().getFirst().getParent();
 
         assertRefusedWithout(List.of(usedStore.resolveSibling(usedStore.endsWith("store-0") ? "store-1" : "store-0")));
+    }
+
+    @Test
+    void refusesToStartWithoutAnyStoreAlthoughNoStartIsRecorded() throws IOException {
+        Files.delete(agentDirectory.resolve("first-start.json"));
+
+        assertRefusedWithout(List.of(agentDirectory.resolve("data/store-0"), agentDirectory.resolve("data/store-1")));
+    }
+
+    @Test
+    void warnsBeforeItsCertificateExpires() throws IOException {
+        AgentFiles files = new AgentFiles(agentDirectory);
+        new CredentialFiles(files.getCaFile(), files.getCertFile(), files.getKeyFile())
+                .write(
+                        ClusterDirectory.open(CLUSTER.getDirectory()).readTrustedAuthorities("eu"),
+                        ClusterDirectory.open(CLUSTER.getDirectory())
+                                .readAuthority("eu")
+                                .issueBackupCredential("eu-3", AGENT, "127.0.0.1", Duration.ofDays(10)));
+
+        assertAgentRestores();
+
+        ClusterExtension.waitUntil(
+                "the warning",
+                () -> CommandResult.runCommand(List.of(
+                                        "grep",
+                                        "-rqF",
+                                        "--include=*.log",
+                                        "Certificate 'backup' expires at",
+                                        agentDirectory.toString()))
+                                .exitCode()
+                        == 0);
     }
 
     @Test
