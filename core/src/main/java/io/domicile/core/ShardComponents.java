@@ -72,6 +72,7 @@ import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.schedule.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** Constructs the parts of one {@link Shard}, and passes each the devices and services that its constructor names. */
@@ -152,12 +153,9 @@ final class ShardComponents {
         steadyClock = new SteadyClock(clock, random, durability);
         hybridClock =
                 new HybridClock(new MedianClock(clock, localShard.getNodeId(), localShard.getRegion()), durability);
-        customers = new Customers(
-                store,
-                steadyClock,
-                hybridClock,
-                () -> localShard.getJurisdiction().feedRetentionSeconds(),
-                incarnations::isSearchPending);
+        IntSupplier journalRetentionSeconds = () -> localShard.getJurisdiction().feedRetentionSeconds();
+        customers =
+                new Customers(store, steadyClock, hybridClock, journalRetentionSeconds, incarnations::isSearchPending);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 
