@@ -97,7 +97,7 @@ public final class CommandExecutor {
                 responses);
         controls = new ControlExecutor(localShard, counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);
-        audits = new AuditExecutor(store, incarnations, locator);
+        audits = new AuditExecutor(store, incarnations, locator::fetchLinks);
     }
 
     void prefetchBatch(List<RequestView> batch) {

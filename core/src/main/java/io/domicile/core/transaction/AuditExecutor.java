@@ -1,7 +1,6 @@
 package io.domicile.core.transaction;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.move.Locator;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
@@ -21,11 +20,17 @@ import java.util.function.Consumer;
 
 /** Executes the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
 public final class AuditExecutor {
-    private final LinkReader links;
-    private final Locator locator;
+    /** Reads the links of a customer who has left from its present jurisdiction. */
+    @FunctionalInterface
+    public interface LinkFetcher {
+        void fetchLinks(Digest digest, Placement placement, long afterTime, Consumer<Response.Builder> responder);
+    }
 
-    public AuditExecutor(RecordStore store, Incarnations incarnations, Locator locator) {
-        this.locator = locator;
+    private final LinkReader links;
+    private final LinkFetcher fetcher;
+
+    public AuditExecutor(RecordStore store, Incarnations incarnations, LinkFetcher fetcher) {
+        this.fetcher = fetcher;
         links = new LinkReader(store, incarnations);
     }
 
@@ -59,7 +64,7 @@ public final class AuditExecutor {
         } else if (hasRecovered && placement.getErased()) {
             page = LinkPage.newBuilder().setIsErased(true).build();
         } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
-            locator.fetchLinks(customer.getDigest(), placement, step.getListLinks(), responder);
+            fetcher.fetchLinks(customer.getDigest(), placement, step.getListLinks(), responder);
             return true;
         }
         if (page == null) {
