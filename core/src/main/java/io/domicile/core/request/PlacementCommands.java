@@ -157,7 +157,7 @@ final class PlacementCommands {
      */
     Response.@Nullable Builder markIfForgotten(OwnedCustomer customer) {
         Placement last = driver.getBackupInbox().pollForgottenPlacement(customer.getDigest());
-        if (Placement.getDefaultInstance().equals(last)) {
+        if (last != null && last.equals(Placement.getDefaultInstance())) {
             return null;
         } else if (last != null && customer.getLeader().isServing() && customer.admitsErasure()) {
             Change.Builder change = customer.createChange();

@@ -615,8 +615,7 @@ class RecoveryAfterNodeChangeTest {
                         .filter(group -> group.getCaughtUp() && !group.getReconciling())
                         .count()
                 == Topology.REGION_COUNT);
-        // The partitions that need the node stay unfinished, so no search can run. The script has no transaction.
-        script.cluster.getRecoveryOperator(EU).sendEndOrder();
+        script.cluster.getRecoveryOperator(EU).sendEndOrder(); // No search can run while the node is cut off.
         script.runForMillis(OBSERVATION_MILLIS);
         endLoss.run();
 
