@@ -11,7 +11,10 @@ the holder sets of the replicas that the original had. A recovery replaces it by
 
 **Rejected.** A placeholder after every untrusted start. A copy at the original's location has replaced it, and so has a rollback, so each such repair would stop erasures for nothing.
 
-**Limit.** A copy with the same path and device number is not recognized, nor one whose original only 0.4.0 has used. A leader of 0.4.0 adds no placeholder.
+**Failed attempt.** The first fix added placeholders only for the other replicas in the map. A model that tested it showed three omissions: replicas that had left the node during the copy,
+groups that the copy led itself, and erasures that were waiting for the node. Leaders now check every live holder, and accept no release and finish no move before that.
+
+**Limit.** A copy with the same path and device number is not recognized, nor one whose original only 0.4.0 has used. A group gets the placeholder only once a node of 0.5.0 leads it.
 
 **Tests.** `CopiedDiskRecoveryTest.erasureWaitsForOriginalOfSingleCopy` and `erasureWaitsForNoOriginalWithoutCopyAtOtherLocation`.
 

@@ -208,11 +208,7 @@ final class ShardComponents {
         expirySweeper = new ExpirySweeper(
                 clock, hybridClock.getMedianClock(), counters, health, loopScheduler, customers, router);
         border = new Border(localShard, counters, network, incarnations);
-        regionWitnesses = new RegionWitnesses(
-                localShard,
-                session,
-                peers,
-                () -> partitions.getActiveGroups().stream().anyMatch(RaftGroup::isEmpty));
+        regionWitnesses = new RegionWitnesses(localShard, session, peers, this::hasEmptyGroup);
         witnesses = new Witnesses(
                 localShard,
                 clock,
@@ -445,6 +441,10 @@ final class ShardComponents {
                 && regionWitnesses.hasAllAnswers()
                 && !(store.getCustomerCount() > 0
                         && partitions.getGroups().stream().allMatch(RaftGroup::isEmpty));
+    }
+
+    private boolean hasEmptyGroup() {
+        return partitions.getActiveGroups().stream().anyMatch(RaftGroup::isEmpty);
     }
 
     private List<String> listReplacedJurisdictions() {

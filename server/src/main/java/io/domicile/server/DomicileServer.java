@@ -351,13 +351,7 @@ public final class DomicileServer implements AutoCloseable {
                 tls.local(),
                 limits.handshakes(),
                 (shard, connection) -> shard.acceptLocalConnection(connection, limits));
-        // An only jurisdiction listens too, because its restored configuration can lack one that was added.
-        bindShardPort(
-                "border_port",
-                listenAddress.borderPort(),
-                tls.border(),
-                PortLimits.createForProcess("border_port").handshakes(),
-                ShardConnections::acceptBorderConnection);
+        bindBorderPort();
         ClientCatalogStore catalogStore = new ClientCatalogStore(client);
         AdminService admin = new AdminService(client, catalogStore, holder, auditLog);
         surveyor.complete(admin.getSurveyor());
@@ -482,6 +476,23 @@ public final class DomicileServer implements AutoCloseable {
             shard.admitConnection(connection, activation);
         } else {
             firstMapExchange.thenRunAsync(() -> shard.admitConnection(connection, activation), shard.getLoop());
+        }
+    }
+
+    /** An only jurisdiction listens too, because its restored configuration can lack one that was added. It can serve without. */
+    private void bindBorderPort() throws IOException {
+        try {
+            bindShardPort(
+                    "border_port",
+                    listenAddress.borderPort(),
+                    tls.border(),
+                    PortLimits.createForProcess("border_port").handshakes(),
+                    ShardConnections::acceptBorderConnection);
+        } catch (IOException e) {
+            if (!setup.config.foreignCaFiles().isEmpty()) {
+                throw e;
+            }
+            LOG.warn("A recovery will not notice an added jurisdiction on this node: {}", e.getMessage());
         }
     }
 

@@ -5,6 +5,7 @@ import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
 import io.domicile.core.partition.BackupHolders;
 import io.domicile.core.partition.Completion;
+import io.domicile.core.partition.HolderRegistry;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.RemoteReplica;
@@ -469,8 +470,9 @@ final class Settlement {
                 return false;
             }
         }
-        return BackupHolders.listChanges(localShard.getJurisdiction(), customer.getGroup())
-                .isEmpty();
+        return HolderRegistry.listMissingOriginals(peers, customer.getGroup()).isEmpty()
+                && BackupHolders.listChanges(localShard.getJurisdiction(), customer.getGroup())
+                        .isEmpty();
     }
 
     private String getNodeName(Holder holder) {

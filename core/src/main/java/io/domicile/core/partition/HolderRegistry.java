@@ -141,7 +141,11 @@ public final class HolderRegistry {
         for (RaftGroup group : partition.getGroups()) {
             Holder holder = group.findHolder(replicaId, nodeId, diskId);
             Leader leader = findIdleLeader(group);
-            if (leader != null && holder != null && HolderSet.isLive(holder)) {
+            // The release of a copy does not cover its original. The request is repeated.
+            if (leader != null
+                    && holder != null
+                    && HolderSet.isLive(holder)
+                    && listMissingOriginals(peers, group).isEmpty()) {
                 counters.count(Counter.HOLDERS_RELEASED);
                 leader.proposeHolders(
                         List.of(holder.toBuilder().setRelease(statement).build()));
@@ -217,27 +221,33 @@ public final class HolderRegistry {
                         .build());
             }
         }
-        for (RemoteReplica replica : partition.getReplicas().getListedOthers()) {
-            for (OriginalDisk original :
-                    replica.peer().getLastReply().getLineage().getOriginalsList()) {
-                int nodeId = replica.peer().getNodeId();
-                if (replica.isReachable()
-                        && replica.id() < original.getReplicaIdLimit()
-                        && group.findHolder(replica.id(), nodeId, original.getPlaceholderId()) == null) {
-                    changes.add(Holder.newBuilder()
-                            .setReplicaId(replica.id())
-                            .setNodeId(nodeId)
-                            .setDiskId(original.getPlaceholderId())
-                            .build());
-                }
-            }
-        }
+        changes.addAll(listMissingOriginals(peers, group));
         for (Holder holder : group.getHolders()) {
             if (HolderSet.isLive(holder) && attestationDeadlines.containsKey(new Disk(holder))) {
                 changes.add(holder.toBuilder().setRetired(true).build());
             }
         }
         return changes;
+    }
+
+    /** Lists a placeholder for each original of a live holder that is a copy, unless {@code group} has it. */
+    public static List<Holder> listMissingOriginals(Peers peers, RaftGroup group) {
+        List<Holder> missing = new ArrayList<>();
+        for (Holder holder : group.getHolders()) {
+            for (OriginalDisk original : peers.listOriginals(holder)) {
+                if (HolderSet.isLive(holder)
+                        && holder.getReplicaId() < original.getReplicaIdLimit()
+                        && group.findHolder(holder.getReplicaId(), holder.getNodeId(), original.getPlaceholderId())
+                                == null) {
+                    missing.add(Holder.newBuilder()
+                            .setReplicaId(holder.getReplicaId())
+                            .setNodeId(holder.getNodeId())
+                            .setDiskId(original.getPlaceholderId())
+                            .build());
+                }
+            }
+        }
+        return missing;
     }
 
     /** A replaced replica's node may be removed at any time, and could then never release a new disk. */

@@ -7,6 +7,8 @@ import io.domicile.core.runtime.Durability;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.OriginalDisk;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -61,6 +63,19 @@ public final class Peers {
             peers.add(peer);
         }
         return peer;
+    }
+
+    /** Lists the originals of which the disk of {@code holder} is a copy, as far as its node has reported them. */
+    public List<OriginalDisk> listOriginals(Holder holder) {
+        if (holder.getNodeId() == localShard.getNodeId()) {
+            return holder.getDiskId() == localShard.getDiskId()
+                    ? session.getLineage().getOriginalsList()
+                    : List.of();
+        }
+        Peer peer = peersByNodeId.get(holder.getNodeId());
+        return peer != null && peer.getDiskId() == holder.getDiskId()
+                ? peer.getLastReply().getLineage().getOriginalsList()
+                : List.of();
     }
 
     /** Sends the frames of the batch, with the messages whose wait for the write-ahead log has ended. */

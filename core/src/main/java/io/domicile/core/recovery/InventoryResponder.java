@@ -243,9 +243,9 @@ final class InventoryResponder {
                 .setKnowsDuplicate(placement.getDuplicateJurisdictionsList().contains(requester))
                 .setLocationAttempt(location.attempt());
         Move departure = Moves.find(placement, location.attempt());
-        if (placement.getHasHolds() && placement.getResidence() == Residence.RESIDENCE_ABSENT && departure != null) {
+        if (placement.getHasHolds() && placement.getResidence() == Residence.RESIDENCE_ABSENT) {
             summary.getDepartureHoldsBuilder()
-                    .setCommitTime(departure.getDepartureTime())
+                    .setCommitTime(departure == null ? 0 : departure.getDepartureTime())
                     .setHasHolds(true);
         }
         placement.getMoveSourcesList().stream()

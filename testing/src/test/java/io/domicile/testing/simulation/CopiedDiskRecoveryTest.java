@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.MoveState;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The original of a copy has the same disk id, and still holds the records. */
 class CopiedDiskRecoveryTest {
@@ -38,16 +38,22 @@ class CopiedDiskRecoveryTest {
         });
     }
 
-    @Test
-    void erasureWaitsForOriginalOfSingleCopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureWaitsForOriginalOfSingleCopy(boolean startsDuringCopy) {
         FaultScript.run(script -> {
             SimulatedNode node = script.getNode(EU, 2);
             restartAtLocation(script, node, 1, false);
             node.getDevice().hasLiveOriginal = true;
-            restartAtLocation(script, node, 2, true);
+            node.holdDown(true);
+            int earlyAttempt = startsDuringCopy ? startErasure(script, EU) : 0;
+            node.getDevice().locationId = 2;
+            node.markUntrusted();
+            node.release();
+            script.waitUntilSettled();
             script.cluster.getRecoveryOperator(EU).start();
 
-            int attempt = startErasure(script, EU);
+            int attempt = startsDuringCopy ? earlyAttempt : startErasure(script, EU);
             script.runForMillis(OBSERVATION_MILLIS);
 
             assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);

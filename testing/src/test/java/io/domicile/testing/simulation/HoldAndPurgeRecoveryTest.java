@@ -63,6 +63,20 @@ class HoldAndPurgeRecoveryTest {
     }
 
     @Test
+    void lostArrivalKeepsHoldIfSourceHasForgottenMove() {
+        FaultScript.run(script -> {
+            putHold(script, "first");
+            List<Backup> backups = takeBackups(script);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            recoverBackups(script, backups.get(EU));
+
+            recoverBackups(script, backups.get(US));
+
+            assertThat(listHoldNames(script, US)).containsExactly("recovered");
+        });
+    }
+
+    @Test
     void lostArrivalHasNoHoldAfterAuditedRemoval() {
         FaultScript.run(script -> {
             putHold(script, "first");
