@@ -374,6 +374,11 @@ public interface RecordStore extends AutoCloseable {
     /** Returns false while the disk is too full for more changes. It becomes true again once there is space. */
     boolean hasCapacity();
 
+    /** Returns whether a checkpoint could save further changes of {@code byteCount}, if necessary in a part of the reserve. */
+    default boolean canSaveChanges(long byteCount) {
+        return hasCapacity();
+    }
+
     boolean isCustomerDamaged(long digestHigh, long digestLow);
 
     default boolean isCustomerDamaged(Digest digest) {

@@ -63,6 +63,9 @@ public final class BackupShard {
     private long nextCheckpointMillis;
     private boolean isCheckpointing;
 
+    /** The size of a page of the feed that the volume had no room for, until it has. */
+    private long droppedPageBytes;
+
     /** Throws {@link BackupException} if {@code store} has lost state that a repair cannot replace. */
     public BackupShard(
             AgentSettings settings,
@@ -236,7 +239,13 @@ public final class BackupShard {
             PartitionFollower follower = idleFollowers.remove();
             if (follower.isDue()) {
                 cluster.sendToPartition(follower.createRequest(), response -> {
-                    follower.receiveResponse(response);
+                    // A checkpoint that does not fit would stop the cleaner and the erasures too.
+                    long pageBytes = response.getChangePage().getEventsCount() == 0 ? 0 : response.getSerializedSize();
+                    if (pageBytes == 0 || store.canSaveChanges(pageBytes)) {
+                        follower.receiveResponse(response);
+                    } else {
+                        droppedPageBytes = pageBytes;
+                    }
                     idleFollowers.add(follower);
                     sendRequests();
                 });
@@ -251,7 +260,14 @@ public final class BackupShard {
     }
 
     private boolean acceptsChanges() {
-        return store.getDirtyBytes() < 2 * settings.checkpointBytes() && store.hasCapacity();
+        return store.getDirtyBytes() < 2 * settings.checkpointBytes() && hasCapacity();
+    }
+
+    private boolean hasCapacity() {
+        if (droppedPageBytes != 0 && store.canSaveChanges(droppedPageBytes)) {
+            droppedPageBytes = 0;
+        }
+        return droppedPageBytes == 0 && store.hasCapacity();
     }
 
     private boolean acceptsDeletions() {
@@ -264,7 +280,7 @@ public final class BackupShard {
                 && (clock.getNowMillis() >= nextCheckpointMillis
                         || store.getDirtyBytes() >= settings.checkpointBytes())) {
             nextCheckpointMillis = clock.getNowMillis() + settings.checkpointMillis();
-            if (!store.hasCapacity()) {
+            if (!hasCapacity()) {
                 followers.values().forEach(PartitionFollower::expireHistory);
             }
             List<ArrivalCoverage.Query> covered =
@@ -300,7 +316,7 @@ public final class BackupShard {
     }
 
     private String findProblem() {
-        if (!store.hasCapacity()) {
+        if (!hasCapacity()) {
             return "the repository's volume is full";
         }
         return followers.values().stream()

@@ -22,7 +22,11 @@ final class ChainSelector {
         if (chain.hasEndTime()) {
             return chain;
         }
-        boolean isCurrent = chain.getIncarnation() >= progress.getPosition().getIncarnation();
+        if (chain.getIncarnation() > progress.getPosition().getIncarnation()) {
+            // The position is still that of the discarded history, whose clocks may have been ahead.
+            return chain.toBuilder().setEndTime(chain.getTime()).build();
+        }
+        boolean isCurrent = chain.getIncarnation() == progress.getPosition().getIncarnation();
         long fromTime = isCurrent ? progress.getPosition().getFromTime() : progress.getPreviousFromTime();
         return chain.toBuilder()
                 .setEndTime(Math.max(chain.getTime(), fromTime))

@@ -126,7 +126,7 @@ final class PartitionFollower {
         }
     }
 
-    /** The caller passes the response to {@link #receiveResponse} before it asks for another request. */
+    /** The caller passes the response to {@link #receiveResponse}, or drops it, before it asks for another request. */
     Request createRequest() {
         ReadChanges position = progress.getPosition();
         if (snapshotWindow == null && !position.hasWindow() && position.getFromTime() != 0) {

@@ -561,6 +561,14 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public boolean canSaveChanges(long byteCount) {
+        long dirtyBytes = buffer.getUnwrittenBytes() + byteCount;
+        // A checkpoint merges no more than the store has.
+        long outputBytes = Math.min(CHECKPOINT_SPACE_FACTOR * dirtyBytes, dirtyBytes + getLiveBytes());
+        return !pipeline.resumeIfStalled() && storage.space().fitsBesidePurges(Storage.addOverhead(outputBytes));
+    }
+
+    @Override
     public boolean isCustomerDamaged(long digestHigh, long digestLow) {
         return damage.isDamaged(digestHigh, digestLow);
     }

@@ -90,6 +90,11 @@ public final class DiskSpace {
         return usableBytes >= requiredBytes;
     }
 
+    /** Like {@link #hasRoomFor}, but leaves only one segment of the reserve. */
+    public boolean fitsBesidePurges(long byteCount) {
+        return hasRoomFor(byteCount - (RESERVED_SEGMENT_COUNT - 1) * segmentBytes);
+    }
+
     /** Does the same as {@link #hasRoomFor} with the latest measurement, which is recent right after a step. */
     public boolean hadRoomFor(long byteCount) {
         return usableBytes >= computeRequiredBytes(byteCount);

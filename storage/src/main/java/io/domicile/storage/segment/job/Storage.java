@@ -48,7 +48,7 @@ public record Storage(
         return space.checkSegmentSpace(addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes());
     }
 
-    private static long addOverhead(long byteCount) {
+    public static long addOverhead(long byteCount) {
         return byteCount + byteCount / OVERHEAD_DIVISOR;
     }
 
