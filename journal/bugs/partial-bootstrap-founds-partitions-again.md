@@ -14,3 +14,6 @@ that 0.4.0 has founded. A founder waits for their answers, and needs `founding-c
 **Test.** `PartialBootstrapIT`.
 
 **Cost.** An optional field in heartbeat replies, and one connection per shard to each node of its region. A new cluster of one jurisdiction serves only once all its nodes have started.
+
+**Still open.** A model that tested the fix showed that it misses nodes from `node add`. The first nodes' `cluster.json` does not list them, so they are no witnesses, and the founding
+precedes the first exchange of maps. A fix could rewrite those files, or wait for that exchange.
