@@ -15,5 +15,8 @@ that 0.4.0 has founded. A founder waits for their answers, and needs `founding-c
 
 **Cost.** An optional field in heartbeat replies, and one connection per shard to each node of its region. A new cluster of one jurisdiction serves only once all its nodes have started.
 
-**Still open.** A model that tested the fix showed that it misses nodes from `node add`. The first nodes' `cluster.json` does not list them, so they are no witnesses, and the founding
-precedes the first exchange of maps. A fix could rewrite those files, or wait for that exchange.
+**Added nodes.** A model that tested the fix showed that it misses nodes from `node add`. The first nodes' `cluster.json` does not list them, so they are no witnesses, and the founding
+precedes the first exchange of maps. `node add` now deletes the marker `first-start` of the jurisdiction's nodes from the cluster directory, so a node that is installed from there founds nothing
+(`HostIT.additionOfNodeEndsBootstrapFromTheClusterDirectory`). Rewriting their `cluster.json` was rejected, since nodes of 0.4.0 may run from those files.
+
+**Still open.** An older copy of the files keeps the marker. Waiting for an exchange of maps would cover it only while an added node runs, and is untried.

@@ -64,6 +64,10 @@ public final class FirstStart {
         }
     }
 
+    void deleteMarker() throws IOException {
+        Files.deleteIfExists(markerFile);
+    }
+
     void createMarker() throws IOException {
         Files.writeString(markerFile, "The node has never started. Its first start deletes this file.\n");
     }

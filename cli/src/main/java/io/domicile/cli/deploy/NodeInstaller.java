@@ -81,6 +81,13 @@ public record NodeInstaller(
                     for (Topology.Node node : nodes) {
                         provisioner.provisionAddedNode(node);
                     }
+                    // The jurisdiction is founded, and the first nodes' files lack the nodes that could witness that.
+                    for (Topology.Node member : updated.locateNode(
+                                    nodes.getFirst().id())
+                            .jurisdiction()
+                            .listMembers()) {
+                        new FirstStart(directory.getConfigFile(member)).deleteMarker();
+                    }
                 });
         return nodes;
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalOptions;
+import io.domicile.protocol.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -92,6 +93,24 @@ class HostIT {
         assertThat(CommandResult.runCommand(createServerCommand("iad-db02")).stderr())
                 .hasLineCount(1)
                 .contains("audit_directory", "ReadWritePaths");
+    }
+
+    /** The first nodes' files do not list an added node, so it could not be the witness of their bootstrap. */
+    @Test
+    void additionOfNodeEndsBootstrapFromTheClusterDirectory() throws IOException {
+        Topology.Node first = ClusterDirectory.open(root)
+                .locateRegion("us-1")
+                .getRegion()
+                .nodes()
+                .getFirst();
+        // The marker remains if the node has started from a copy of its directory.
+        Path marker =
+                Files.writeString(root.resolve("nodes").resolve(first.name()).resolve("first-start"), "");
+
+        runCommand("node", "add", "us-1-added", "--region=us-1", "--host=localhost", "--port=" + (basePort + 15))
+                .requireSuccess();
+
+        assertThat(marker).doesNotExist();
     }
 
     @Test
