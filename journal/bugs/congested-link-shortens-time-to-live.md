@@ -6,9 +6,10 @@
 
 **Cause.** A heartbeat counted as a clock sample however long it was queued. The delayed sample was the median of the three, and a time to live counted from it.
 
-**Fix.** A peer whose last round trip took more than 500 ms counts as silent. The remembered median then selects one of the other two clocks.
+**Fix.** A heartbeat is no sample if the last one that its sender has answered is older than 500 ms. The remembered median then selects one of the other two clocks.
+The first version compared the duration of the last round trip. A model that tested it showed that the first heartbeat after a sudden delay still passed, also with correct clocks and two nodes per region.
 
 **Cost.** With such a link and a wrong clock, requests that depend on a deadline can be `unavailable`, as with a region that is down. The error remains up to that round trip.
 
-**Test.** `TwoClocksTest.congestedLinkBesideSlowClockShortensNoTimeToLive`. With the timing of this and other changes, the 20 random runs of `ExpiryTest` no longer revealed the planted bug of
+**Test.** `TwoClocksTest.congestedLinkBesideSlowClockShortensNoTimeToLive` and `suddenCongestionBesideSlowClockShortensNoTimeToLive`. With the timing of this and other changes, the 20 random runs of `ExpiryTest` no longer revealed the planted bug of
 a get that ignores deadlines. Each run now ends with a get between two passes of the sweeper.

@@ -72,7 +72,7 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     @Override
     public void observeHeartbeat(Peer peer, Heartbeat heartbeat) {
         ShardComponents components = shard.getComponents();
-        if (peer.getRegion() >= 0 && peer.getRoundTripMillis() <= MedianClock.MAX_ROUND_TRIP_MILLIS) {
+        if (peer.getRegion() >= 0 && peer.getMaxHeartbeatAgeMillis() <= MedianClock.MAX_SAMPLE_AGE_MILLIS) {
             components
                     .hybridClock
                     .getMedianClock()

@@ -155,9 +155,9 @@ public final class Peer {
         return clock.getNowMillis() - lastReplyMillis;
     }
 
-    /** Returns the round-trip time of the last heartbeat that the peer has answered, or 0 before the first. */
-    public long getRoundTripMillis() {
-        return lastReply.getRound() == 0 ? 0 : lastReplyMillis - lastReply.getSentAtMillis();
+    /** Returns the highest age of a heartbeat that follows the peer's last reply, or 0 before the first reply. */
+    public long getMaxHeartbeatAgeMillis() {
+        return lastReply.getRound() == 0 ? 0 : clock.getNowMillis() - lastReply.getSentAtMillis();
     }
 
     /** Returns whether messages have recently passed in both directions. */

@@ -11,8 +11,8 @@ package io.domicile.core.time;
  * machine's monotonic clock has erred together with its wall clock.
  */
 public final class MedianClock {
-    /** A peer with a longer round trip must count as silent, since a queued sample looks like a slow clock. */
-    public static final long MAX_ROUND_TRIP_MILLIS = 500;
+    /** A sample that may be older must be ignored, since a queued one looks like a slow clock. */
+    public static final long MAX_SAMPLE_AGE_MILLIS = 500;
 
     static final long SAMPLE_LIFETIME_MILLIS = 2_000;
 

@@ -75,6 +75,21 @@ class TwoClocksTest {
         });
     }
 
+    /** The first delayed heartbeat can arrive before the first delayed reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20, 30})
+    void suddenCongestionBesideSlowClockShortensNoTimeToLive(int phaseMillis) {
+        FaultScript.run(script -> {
+            Machine leader = script.getNode(EU, 0).machine;
+            leader.clock.stepWallClock(-120_000);
+            script.runForMillis(3_000 + phaseMillis);
+            script.cluster.network.setQueueingDelay(script.getNode(EU, 2).machine, leader, 1_400);
+            script.runForMillis(1_600);
+
+            assertTimeToLive(script);
+        });
+    }
+
     @Test
     void delayedHeartbeatsDoNotLowerTheMedianForGood() {
         FaultScript.run(script -> {
