@@ -30,6 +30,7 @@ final class FaultTest {
      *
      * @param duration how long faults are injected; extended until every kind has occurred once
      * @param changesMembership whether nodes are also added, drained, removed and replaced
+     * @param combinesFeatures whether purges, deadlines, feed readers and backup agents are added
      * @param directory an empty directory for the cluster, the history and the marker receptions
      */
     record Settings(
@@ -38,6 +39,7 @@ final class FaultTest {
             int customerCount,
             int nodesPerRegion,
             boolean changesMembership,
+            boolean combinesFeatures,
             Path directory) {}
 
     private final Settings settings;
@@ -78,8 +80,19 @@ final class FaultTest {
         cluster.getProcesses().getStatus().nodes().forEach(fileChecker::addNode);
         MoveChecker moveChecker =
                 new MoveChecker(readAuthorities(cluster.getProcesses().getDirectory()), allowedSets, fileChecker, log);
-        Workload workload =
-                new Workload(new Workload.Services(clients, allowedSets, moveChecker, new TaskGroup(log), log));
+        Workload.Services services = new Workload.Services(clients, allowedSets, moveChecker, new TaskGroup(log), log);
+        RetentionWorkload retention = new RetentionWorkload(services);
+        List<BackupWorkload> backups = new ArrayList<>();
+        if (settings.combinesFeatures()) {
+            SplittableRandom featureRandom = new SplittableRandom(Long.reverseBytes(settings.seed()));
+            for (String jurisdiction : clients.listJurisdictions()) {
+                String region = clients.chooseRegion(jurisdiction, featureRandom);
+                backups.add(new BackupWorkload(cluster, region, settings.changesMembership(), fileChecker, log));
+            }
+            retention.startWorkers(featureRandom);
+            backups.forEach(backup -> backup.startFaults(featureRandom.split()));
+        }
+        Workload workload = new Workload(services);
         workload.startCustomers(settings.customerCount(), random.split());
 
         // Its own stream leaves the draws of the faults and of the other requests unchanged.
@@ -98,11 +111,15 @@ final class FaultTest {
                         log))
                 .toList();
         List<CallChecker.Outage> outages = injectFaults(cluster, clients, supervisors, fileChecker);
+        for (BackupWorkload backup : backups) {
+            backup.stopFaults();
+        }
 
         log.printEvent("all faults are healed; waiting for the moves to finish");
         Map<Integer, String> residences = workload.finishCustomers(RECOVERY_TIMEOUT);
         transfers.finishTransfers(RECOVERY_TIMEOUT);
         parts.finishWorkers(RECOVERY_TIMEOUT);
+        retention.finishWorkers(RECOVERY_TIMEOUT);
         for (NodeSupervisor supervisor : supervisors) {
             supervisor.waitForRecovery(RECOVERY_TIMEOUT);
         }
@@ -114,6 +131,13 @@ final class FaultTest {
             // A flipped bit that nothing has read would be a finding.
             supervisor.replaceCorruptedDisk();
             supervisor.waitForRecovery(RECOVERY_TIMEOUT);
+        }
+        for (BackupWorkload backup : backups) {
+            backup.checkCopies(settings.directory());
+        }
+        if (settings.combinesFeatures()) {
+            clients.listJurisdictions().forEach(fileChecker::checkJurisdiction);
+            residences.forEach(fileChecker::checkAgentCopies);
         }
         Thread.sleep(IDLE_TIME_BEFORE_AUDIT);
         cluster.getProcesses().stop();

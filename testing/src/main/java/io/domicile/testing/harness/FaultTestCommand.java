@@ -36,6 +36,11 @@ public final class FaultTestCommand implements Callable<Integer> {
             description = "Also add, drain, remove and replace nodes, and replace and recover regions.")
     private boolean changesMembership;
 
+    @Option(
+            names = "--all-features",
+            description = "Also run purges, deadlines, and a feed reader and a backup agent per jurisdiction.")
+    private boolean combinesFeatures;
+
     @Option(names = "--dir", paramLabel = "DIR", description = "Where the run creates its own directory.")
     private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -65,6 +70,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                                 customerCount,
                                 nodesPerRegion,
                                 changesMembership,
+ combinesFeatures,
                                 directory),
                         log)
                 .runTest();
@@ -72,13 +78,13 @@ public final class FaultTestCommand implements Callable<Integer> {
         if (!log.listViolations().isEmpty()) {
             System.err.printf(
                     "FAILED; the files are in %s. The same faults again:%n"
-                            + "bin/fault-test --duration %d --seed %d --customers %d --nodes-per-region %d%s%n",
+                            + "bin/fault-test --duration %d --seed %d --customers %d --nodes-per-region %d%s%s%n",
                     directory,
                     durationSeconds,
                     seed,
                     customerCount,
                     nodesPerRegion,
-                    changesMembership ? " --membership" : "");
+                    changesMembership ? " --membership" : "", combinesFeatures ? " --all-features" : "");
             return ExitCode.SOFTWARE;
         }
         if (!keepsFiles) {

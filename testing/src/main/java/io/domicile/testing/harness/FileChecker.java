@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -21,11 +22,13 @@ import java.util.stream.Collectors;
 /** Searches the raw files of nodes for markers that may not be there. Thread-safe. */
 final class FileChecker {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final String AGENT_DATA_DIRECTORY = "data";
 
     /** A marker in a data directory whose jurisdiction was not allowed at any time during the search. */
     private record ForbiddenCopy(Path file, Marker marker) {}
 
     private final List<LocalStatus.Node> nodes = new ArrayList<>();
+    private final List<LocalStatus.Backup> agents = new CopyOnWriteArrayList<>();
     private final AllowedSets allowedSets;
     private final RunLog log;
 
@@ -46,6 +49,26 @@ final class FileChecker {
         lock.lock();
         try {
             nodes.add(node);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Includes a backup agent in all later searches. */
+    void addAgent(LocalStatus.Backup agent) {
+        agents.add(agent);
+    }
+
+    /** Checks that the latest search found the customer in each agent of {@code jurisdiction}, and so can find markers there. */
+    void checkAgentCopies(int customerIndex, String jurisdiction) {
+        lock.lock();
+        try {
+            for (LocalStatus.Backup agent : agents) {
+                if (agent.jurisdiction().equals(jurisdiction)
+                        && !storedCustomersByNode.getOrDefault(agent.name(), Set.of()).contains(customerIndex)) {
+                    log.reportViolation(Check.BACKUP, "the files of " + agent.name() + " lack customer " + customerIndex);
+                }
+            }
         } finally {
             lock.unlock();
         }
@@ -76,6 +99,12 @@ final class FileChecker {
                     copies.stream()
                             .filter(copy ->
                                     !restoredCustomers.contains(copy.marker().customerIndex()))
+                            .forEach(this::reportCopy);
+                }
+            }
+            for (LocalStatus.Backup agent : agents) {
+                if (agent.jurisdiction().equals(jurisdiction)) {
+                    searchFiles(agent.name(), jurisdiction, agent.directory(), agent.directory().resolve(AGENT_DATA_DIRECTORY))
                             .forEach(this::reportCopy);
                 }
             }
@@ -145,15 +174,19 @@ final class FileChecker {
     }
 
     private List<ForbiddenCopy> searchNode(LocalStatus.Node node) {
+        return searchFiles(node.name(), node.jurisdiction(), node.directory(), node.dataDirectory());
+    }
+
+    private List<ForbiddenCopy> searchFiles(String name, String jurisdiction, Path directory, Path dataDirectory) {
         lock.lock();
         try {
             long startNanos = System.nanoTime();
-            Map<Path, Set<Marker>> markersByFile = MarkerScanner.scanDirectory(node.directory());
+            Map<Path, Set<Marker>> markersByFile = MarkerScanner.scanDirectory(directory);
             long endNanos = System.nanoTime();
             Set<Integer> storedCustomers = new HashSet<>();
             List<ForbiddenCopy> copies = new ArrayList<>();
             markersByFile.forEach((file, markers) -> {
-                if (!file.startsWith(node.dataDirectory())) {
+                if (!file.startsWith(dataDirectory)) {
                     log.reportViolation(
                             Check.LOG_CONTENTS,
                             file + " holds " + markers.iterator().next());
@@ -161,12 +194,12 @@ final class FileChecker {
                 }
                 for (Marker marker : markers) {
                     storedCustomers.add(marker.customerIndex());
-                    if (!allowedSets.isAllowed(marker.customerIndex(), node.jurisdiction(), startNanos, endNanos)) {
+                    if (!allowedSets.isAllowed(marker.customerIndex(), jurisdiction, startNanos, endNanos)) {
                         copies.add(new ForbiddenCopy(file, marker));
                     }
                 }
             });
-            storedCustomersByNode.put(node.name(), storedCustomers);
+            storedCustomersByNode.put(name, storedCustomers);
             return copies;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -177,7 +210,7 @@ final class FileChecker {
 
     private void reportCopy(ForbiddenCopy copy) {
         log.reportViolation(
-                Check.FILE_RESIDENCY,
+                copy.marker().field() == Marker.Field.PURGED_CONTENTS ? Check.PURGE : Check.FILE_RESIDENCY,
                 "%s holds %s; allowed: %s"
                         .formatted(
                                 copy.file(),

@@ -17,7 +17,9 @@ public record Marker(int customerIndex, Field field) {
         CUSTOMER_ID,
         RECORD_KEY,
         VALUE,
-        IDEMPOTENCY_KEY
+        IDEMPOTENCY_KEY,
+        /** A key or value of one round of {@link RetentionWorkload}. The index is that of the round. */
+        PURGED_CONTENTS
     }
 
     /** Returns the prefix, the zero-padded customer index, the field's ordinal and the suffix. */

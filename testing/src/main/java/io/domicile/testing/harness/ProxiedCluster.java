@@ -1,7 +1,10 @@
 package io.domicile.testing.harness;
 
 import io.domicile.cli.console.DirectoryLock;
+import io.domicile.cli.deploy.BackupInstaller;
 import io.domicile.cli.deploy.NodeInstaller;
+import io.domicile.server.backup.AgentFiles;
+import java.time.Duration;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.local.LocalCluster;
@@ -26,6 +29,9 @@ final class ProxiedCluster implements AutoCloseable {
 
     /** Short enough that ordinary faults sometimes start a replacement too. */
     private static final int DEAD_NODE_DELAY_SECONDS = 8;
+
+    /** Short enough that the agents drop history during a run. */
+    private static final Duration BACKUP_RETENTION = Duration.ofMinutes(1);
 
     /** Relative to a node's directory. */
     private static final Path LOG_FILE = Path.of("server.log");
@@ -108,6 +114,27 @@ final class ProxiedCluster implements AutoCloseable {
         }
     }
 
+    /** Adds a backup agent in {@code region}, as {@code backup add} does, and starts it. Its own port has no proxy. */
+    LocalStatus.Backup startAgent(String region) throws IOException {
+        ClusterDirectory directory = processes.getDirectory();
+        Topology.Node node = directory.locateRegion(region).getRegion().nodes().getFirst();
+        String name = region + "-backup";
+        new BackupInstaller(directory, NodeConfig.read(directory.getConfigFile(node)).memoryMib(), LOG_FILE)
+                .addBackup(name, region, node.host(), reservePorts(), BACKUP_RETENTION);
+        AgentFiles files = directory.getAgentFiles(name);
+        addCredentials(new CredentialFiles(files.getCaFile(), files.getCertFile(), files.getKeyFile()));
+        processes.restart(name);
+        return processes.getStatus().backups().stream()
+                .filter(agent -> agent.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Lets the holder of {@code files} connect through the proxy. */
+    void addCredentials(CredentialFiles files) throws IOException {
+        proxy.addCredentials(Credentials.load(files.ca(), files.cert(), files.key()));
+    }
+
     /** Sends SIGSTOP, runs {@code task}, and sends SIGCONT. */
     void runWhilePaused(String node, FaultStep task) throws IOException, InterruptedException {
         trafficChecker.recordPause(node);
@@ -137,8 +164,7 @@ final class ProxiedCluster implements AutoCloseable {
 
     private void addUserCredentials(ClusterDirectory directory, String region) throws IOException {
         for (Role role : List.of(Role.APP, Role.ADMIN)) {
-            CredentialFiles files = directory.getCredentialFiles(region, role);
-            proxy.addCredentials(Credentials.load(files.ca(), files.cert(), files.key()));
+            addCredentials(directory.getCredentialFiles(region, role));
         }
     }
 

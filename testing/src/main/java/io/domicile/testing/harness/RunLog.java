@@ -32,6 +32,16 @@ final class RunLog {
         RECOVERY,
         /** The transfer example neither loses nor doubles money. */
         TRANSFER,
+        /** At a purge's {@code done}, no file holds a deleted, overwritten or expired record. */
+        PURGE,
+        /** No record is absent before its deadline. */
+        EARLY_EXPIRY,
+        /** No record is served after its deadline. */
+        LATE_EXPIRY,
+        /** A feed reader's copy equals the final records. */
+        FEED,
+        /** A backup's export equals the final records, its files hold markers, and {@code backup verify} passes. */
+        BACKUP,
         /** A move's attempt number rises, and its decision never changes. */
         MOVE_STATE,
         /** A write gets its answer within 5 s, or a retryable error. */

@@ -44,7 +44,8 @@ final class TrafficChecker implements FaultProxy.MarkerListener {
 
     @Override
     public synchronized void receiveMarker(Identity sender, Identity receiver, Marker marker, long sentNanos) {
-        if (receiver.role() != Role.NODE) {
+        // A feed reader's cursor can hold a record's key, which is the reader's own to erase.
+        if (receiver.role() != Role.NODE || sender.role() == Role.FEED) {
             return;
         }
         long nowNanos = System.nanoTime();

@@ -31,6 +31,10 @@ final class BackupPhases {
                 : topology;
     }
 
+    List<SimulatedBackupAgent> listAgents() {
+        return checkers.stream().map(checker -> checker.agent).toList();
+    }
+
     void startFaults() {
         checkers.forEach(checker -> checker.agent.startFaults());
     }

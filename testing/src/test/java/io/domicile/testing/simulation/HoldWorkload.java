@@ -78,6 +78,11 @@ final class HoldWorkload implements PlacementTracker.MoveListener {
         }
     }
 
+    /** Ends the checks of the active holds, so that others may remove them. */
+    void forgetHolds() {
+        activeHolds.clear();
+    }
+
     private void addHold() {
         Customer customer = drawElement(random, cluster.monitor.customers);
         Hold hold = new Hold(

@@ -192,6 +192,14 @@ final class Simulation {
         pauseConsumers(true);
         backups.runRestores(faults, liveness);
         holds.ifPresent(HoldWorkload::checkPlacements);
+        if (environment.combinesFeatures()) {
+            holds.ifPresent(HoldWorkload::forgetHolds);
+            ProgressPhases progress = new ProgressPhases(cluster, liveness, backups.listAgents());
+            pauseConsumers(false);
+            progress.runUnderLoad();
+            pauseConsumers(true);
+            progress.runOnFullDisks();
+        }
     }
 
     /** Runs the workload again, and applies all checks from the state in which the recoveries left each resident. */
