@@ -70,7 +70,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                                 customerCount,
                                 nodesPerRegion,
                                 changesMembership,
- combinesFeatures,
+                                combinesFeatures,
                                 directory),
                         log)
                 .runTest();
@@ -84,7 +84,8 @@ public final class FaultTestCommand implements Callable<Integer> {
                     seed,
                     customerCount,
                     nodesPerRegion,
-                    changesMembership ? " --membership" : "", combinesFeatures ? " --all-features" : "");
+                    changesMembership ? " --membership" : "",
+                    combinesFeatures ? " --all-features" : "");
             return ExitCode.SOFTWARE;
         }
         if (!keepsFiles) {

@@ -65,8 +65,11 @@ final class FileChecker {
         try {
             for (LocalStatus.Backup agent : agents) {
                 if (agent.jurisdiction().equals(jurisdiction)
-                        && !storedCustomersByNode.getOrDefault(agent.name(), Set.of()).contains(customerIndex)) {
-                    log.reportViolation(Check.BACKUP, "the files of " + agent.name() + " lack customer " + customerIndex);
+                        && !storedCustomersByNode
+                                .getOrDefault(agent.name(), Set.of())
+                                .contains(customerIndex)) {
+                    log.reportViolation(
+                            Check.BACKUP, "the files of " + agent.name() + " lack customer " + customerIndex);
                 }
             }
         } finally {
@@ -104,7 +107,11 @@ final class FileChecker {
             }
             for (LocalStatus.Backup agent : agents) {
                 if (agent.jurisdiction().equals(jurisdiction)) {
-                    searchFiles(agent.name(), jurisdiction, agent.directory(), agent.directory().resolve(AGENT_DATA_DIRECTORY))
+                    searchFiles(
+                                    agent.name(),
+                                    jurisdiction,
+                                    agent.directory(),
+                                    agent.directory().resolve(AGENT_DATA_DIRECTORY))
                             .forEach(this::reportCopy);
                 }
             }

@@ -3,8 +3,6 @@ package io.domicile.testing.harness;
 import io.domicile.cli.console.DirectoryLock;
 import io.domicile.cli.deploy.BackupInstaller;
 import io.domicile.cli.deploy.NodeInstaller;
-import io.domicile.server.backup.AgentFiles;
-import java.time.Duration;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.cli.local.LocalCluster;
@@ -14,10 +12,12 @@ import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
+import io.domicile.server.backup.AgentFiles;
 import io.domicile.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -119,7 +119,10 @@ final class ProxiedCluster implements AutoCloseable {
         ClusterDirectory directory = processes.getDirectory();
         Topology.Node node = directory.locateRegion(region).getRegion().nodes().getFirst();
         String name = region + "-backup";
-        new BackupInstaller(directory, NodeConfig.read(directory.getConfigFile(node)).memoryMib(), LOG_FILE)
+        new BackupInstaller(
+                        directory,
+                        NodeConfig.read(directory.getConfigFile(node)).memoryMib(),
+                        LOG_FILE)
                 .addBackup(name, region, node.host(), reservePorts(), BACKUP_RETENTION);
         AgentFiles files = directory.getAgentFiles(name);
         addCredentials(new CredentialFiles(files.getCaFile(), files.getCertFile(), files.getKeyFile()));

@@ -40,7 +40,8 @@ final class RecordCopy {
                             customerId,
                             Contents.ofUtf8(line.required("key").asText()),
                             line.has("value_base64")
-                                    ? Contents.copyOf(line.required("value_base64").binaryValue())
+                                    ? Contents.copyOf(
+                                            line.required("value_base64").binaryValue())
                                     : Contents.ofUtf8(line.required("value").asText()),
                             line.required("version").asLong());
                 }
@@ -81,7 +82,8 @@ final class RecordCopy {
             Map<Contents, VersionedValue> expectedRecords = expected.recordsByCustomer.get(customerId);
             if (records == null || expectedRecords == null) {
                 log.reportViolation(
-                        check, "the copy " + (records == null ? "lacks the resident " : "has the non-resident ") + customerId);
+                        check,
+                        "the copy " + (records == null ? "lacks the resident " : "has the non-resident ") + customerId);
                 continue;
             }
             for (Contents key : computeUnion(records.keySet(), expectedRecords.keySet())) {

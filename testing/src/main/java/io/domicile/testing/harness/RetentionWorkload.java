@@ -175,7 +175,8 @@ final class RetentionWorkload {
             while (true) {
                 PlacementOptions options = PlacementOptions.DEFAULT.withKey(createIdempotencyKey());
                 Move purge = callUntilSuccess(
-                        "start of a purge of " + customerId, () -> chooseClient().purgeCustomer(customerId, options));
+                        "start of a purge of " + customerId,
+                        () -> chooseClient().purgeCustomer(customerId, options));
                 String moveId = purge.moveId();
                 while (!purge.state().isFinished()) {
                     Thread.currentThread()

@@ -23,7 +23,10 @@ class FaultHarnessIT {
     @Test
     void keepsPromisesUnderEveryKindOfFault() throws Exception {
         RunLog log = new RunLog(System.out::println);
-        new FaultTest(new FaultTest.Settings(SEED, Duration.ofSeconds(30), CUSTOMER_COUNT, 1, false, false, directory), log)
+        new FaultTest(
+                        new FaultTest.Settings(
+                                SEED, Duration.ofSeconds(30), CUSTOMER_COUNT, 1, false, false, directory),
+                        log)
                 .runTest();
 
         assertThat(log.listViolations()).isEmpty();

@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Draws.drawElement;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Empty;
@@ -67,6 +68,7 @@ final class ProgressPhases {
             return;
         }
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: progress under sustained load");
+        restartWithDefaultChunks();
         List<Customer> customers = residents.subList(0, Math.min(2, residents.size()));
         Customer payer = customers.getFirst();
         customers.forEach(this::removeHolds);
@@ -118,9 +120,31 @@ final class ProgressPhases {
         awaitMove("erasure_on_full_disks", customer, StartMove.newBuilder());
     }
 
+    /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */
+    private void restartWithDefaultChunks() {
+        ShardSettings drawn = cluster.scenario.shardSettings();
+        for (SimulatedNode node : cluster.nodes) {
+            node.shardSettings = new ShardSettings(
+                    drawn.supportMillis(),
+                    drawn.checkpointBytes(),
+                    drawn.retainedLogBytes(),
+                    ShardSettings.DEFAULT.chunkBytes(),
+                    drawn.maxPendingRequests(),
+                    drawn.maxTransfers(),
+                    drawn.idempotencyRetentionMillis(),
+                    drawn.homeFollowMillis(),
+                    drawn.scrubIntervalMillis(),
+                    drawn.busyRequestRate(),
+                    drawn.maxBacklogBytes());
+            node.crash(/* losesPower= */ false);
+        }
+        liveness.awaitSettledCluster();
+    }
+
     private void removeHolds(Customer customer) {
-        Request listing =
-                customer.createRequest().setListHolds(Empty.getDefaultInstance()).build();
+        Request listing = customer.createRequest()
+                .setListHolds(Empty.getDefaultInstance())
+                .build();
         for (LegalHold hold : awaitResponse("hold_listing", customer, listing, Response::hasHoldList)
                 .getHoldList()
                 .getHoldsList()) {
@@ -164,7 +188,8 @@ final class ProgressPhases {
         SimulatedCoordinator coordinator = new SimulatedCoordinator(
                 cluster, recorder, drawClient(payer).machine, random.split(), (request, sender) -> {
                     if (request.hasTransaction()
-                            && request.getDigestHigh() == customers.getLast().digest().high()) {
+                            && request.getDigestHigh()
+                                    == customers.getLast().digest().high()) {
                         decide.complete(null);
                     } else {
                         sender.run();

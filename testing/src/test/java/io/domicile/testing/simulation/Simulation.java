@@ -195,9 +195,7 @@ final class Simulation {
         if (environment.combinesFeatures()) {
             holds.ifPresent(HoldWorkload::forgetHolds);
             ProgressPhases progress = new ProgressPhases(cluster, liveness, backups.listAgents());
-            pauseConsumers(false);
             progress.runUnderLoad();
-            pauseConsumers(true);
             progress.runOnFullDisks();
         }
     }
