@@ -7,6 +7,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Empty;
+import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Operation;
@@ -19,6 +20,7 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -99,7 +101,7 @@ final class ProgressPhases {
                 TIMEOUT_MILLIS, () -> recorder.getOutstandingCount() == 0 ? null : "a call has not ended");
     }
 
-    /** Fills the disks of a resident's jurisdiction for good, and erases it. No write precedes, so no full node is behind. */
+    /** Fills the disks of a resident's jurisdiction for good, and erases it. */
     void runOnFullDisks() {
         if (residents.isEmpty()) {
             return;
@@ -117,7 +119,37 @@ final class ProgressPhases {
             device.disk.setCapacityBytes(random.nextBoolean() ? 0 : device.disk.getUsedBytes());
         }
         environment.events.runForMillis(random.nextInt(MAX_FULL_MILLIS_BEFORE_ERASURE));
+        int jurisdiction = getOwner(customer);
+        int home = cluster.monitor
+                .getTracker(customer)
+                .getLatestHeader(jurisdiction)
+                .getPlacement()
+                .getHome();
+        environment.events.scheduleMillis(
+                TIMEOUT_MILLIS / 3,
+                () -> enlargeLaggingDisks(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer));
         awaitMove("erasure_on_full_disks", customer, StartMove.newBuilder());
+    }
+
+    /**
+     * An erasure may wait for a full node that is behind, as it is once the two others have freed space and log ticks. The lag in
+     * the group of {@code otherHome} shows that, because the erasure has no entry there.
+     */
+    private void enlargeLaggingDisks(int jurisdiction, int otherHome, Customer customer) {
+        int partition = cluster.maps.getTopology().getPartition(customer.digest());
+        Map<SimulatedNode, GroupStatus> groupsByNode = new LinkedHashMap<>();
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            node.getShards().stream()
+                    .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                    .filter(group -> group.getPartition() == partition && group.getHome() == otherHome)
+                    .forEach(group -> groupsByNode.put(node, group));
+        }
+        groupsByNode.forEach((node, group) -> {
+            if (groupsByNode.values().stream().anyMatch(other -> other.getAppliedIndex() > group.getLastIndex())) {
+                environment.addCount("progress.lagging_disks_enlarged", 1);
+                node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+            }
+        });
     }
 
     /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */
