@@ -14,6 +14,10 @@ import io.domicile.protocol.wire.Response;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.domicile.storage.RecordStore;
+import io.domicile.testing.KnownBugException;
+import java.util.ArrayList;
 
 /** A backup agent that cannot store changes says so, and does not prevent erasures. */
 class FullAgentErasureTest {
@@ -76,6 +80,28 @@ class FullAgentErasureTest {
             MoveState state = script.getMove(EU, attempt).getState();
             assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE);
             assertThat(problem).as("the agent's problem").isNotEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An erasure waits for a checkpoint that lacks space", withExceptions = KnownBugException.class)
+    void erasesWhileUnsavedChangesExceedSpareSegments() {
+        runWithAgent(0, (script, agent) -> {
+            List<RecordStore> stores = new ArrayList<>();
+            agent.storeEditor = stores::add;
+            agent.stop(/* losesPower= */ false);
+            agent.start();
+            int valueBytes = 200_000;
+            script.write(EU, "large", "v".repeat(valueBytes));
+            script.waitUntil(() -> stores.getFirst().getDirtyBytes() > valueBytes);
+            agent.device.disk.setCapacityBytes(0);
+            script.runForMillis(3_000);
+
+            int attempt = RegionRecoveryTest.startErasure(script, EU);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            MoveState state = script.getMove(EU, attempt).getState();
+            KnownBugException.checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE));
         });
     }
 

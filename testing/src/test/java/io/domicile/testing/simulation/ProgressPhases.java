@@ -101,7 +101,7 @@ final class ProgressPhases {
                 TIMEOUT_MILLIS, () -> recorder.getOutstandingCount() == 0 ? null : "a call has not ended");
     }
 
-    /** Fills the disks of a resident's jurisdiction for good, and erases it. */
+    /** Fills the disks of all nodes of a resident's jurisdiction, and erases it. */
     void runOnFullDisks() {
         if (residents.isEmpty()) {
             return;
@@ -109,12 +109,8 @@ final class ProgressPhases {
         Customer customer = residents.getFirst();
         liveness.awaitSettledCluster();
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: an erasure on full disks");
-        List<Device> devices = new ArrayList<>();
-        cluster.listNodes(getOwner(customer)).forEach(node -> devices.add(node.getDevice()));
-        if (random.nextBoolean()) {
-            listAgents(customer).forEach(agent -> devices.add(agent.device));
-        }
-        for (Device device : devices) {
+        for (SimulatedNode node : cluster.listNodes(getOwner(customer))) {
+            Device device = node.getDevice();
             environment.trace(TraceLevel.EVENTS, () -> device + " is full");
             device.disk.setCapacityBytes(random.nextBoolean() ? 0 : device.disk.getUsedBytes());
         }
