@@ -11,13 +11,13 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.RecordStore;
+import io.domicile.testing.KnownBugException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import io.domicile.storage.RecordStore;
-import io.domicile.testing.KnownBugException;
-import java.util.ArrayList;
 
 /** A backup agent that cannot store changes says so, and does not prevent erasures. */
 class FullAgentErasureTest {
@@ -84,7 +84,9 @@ class FullAgentErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An erasure waits for a checkpoint that lacks space", withExceptions = KnownBugException.class)
+    @ExpectedToFail(
+            value = "An erasure waits for a checkpoint that lacks space",
+            withExceptions = KnownBugException.class)
     void erasesWhileUnsavedChangesExceedSpareSegments() {
         runWithAgent(0, (script, agent) -> {
             List<RecordStore> stores = new ArrayList<>();
