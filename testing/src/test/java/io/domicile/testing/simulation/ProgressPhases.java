@@ -20,7 +20,6 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -123,29 +122,29 @@ final class ProgressPhases {
                 .getHome();
         environment.events.scheduleMillis(
                 TIMEOUT_MILLIS / 3,
-                () -> enlargeLaggingDisks(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer));
+                () -> enlargeDisksIfReplicaLags(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer));
         awaitMove("erasure_on_full_disks", customer, StartMove.newBuilder());
     }
 
     /**
      * An erasure may wait for a full node that is behind, as it is once the two others have freed space and log ticks. The lag in
-     * the group of {@code otherHome} shows that, because the erasure has no entry there.
+     * the group of {@code otherHome} shows that, because the erasure has no entry there. It frees all disks, or the balancer
+     * could start a replica on a full one.
      */
-    private void enlargeLaggingDisks(int jurisdiction, int otherHome, Customer customer) {
+    private void enlargeDisksIfReplicaLags(int jurisdiction, int otherHome, Customer customer) {
         int partition = cluster.maps.getTopology().getPartition(customer.digest());
-        Map<SimulatedNode, GroupStatus> groupsByNode = new LinkedHashMap<>();
-        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
-            node.getShards().stream()
-                    .flatMap(shard -> shard.getStatus().getGroupsList().stream())
-                    .filter(group -> group.getPartition() == partition && group.getHome() == otherHome)
-                    .forEach(group -> groupsByNode.put(node, group));
+        List<GroupStatus> groups = cluster.listNodes(jurisdiction).stream()
+                .flatMap(node -> node.getShards().stream())
+                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
+                .filter(group -> group.getPartition() == partition && group.getHome() == otherHome)
+                .toList();
+        long appliedIndex =
+                groups.stream().mapToLong(GroupStatus::getAppliedIndex).max().orElseThrow();
+        if (groups.stream().anyMatch(group -> group.getLastIndex() < appliedIndex)) {
+            environment.addCount("progress.disks_enlarged", 1);
+            cluster.listNodes(jurisdiction)
+                    .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
         }
-        groupsByNode.forEach((node, group) -> {
-            if (groupsByNode.values().stream().anyMatch(other -> other.getAppliedIndex() > group.getLastIndex())) {
-                environment.addCount("progress.lagging_disks_enlarged", 1);
-                node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
-            }
-        });
     }
 
     /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */
