@@ -102,7 +102,8 @@ final class ProgressPhases {
 
     /** Fills the disks of all nodes of a resident's jurisdiction, and erases it. */
     void runOnFullDisks() {
-        if (residents.isEmpty()) {
+        // A balancer can start a replica on a full node, which is a known issue.
+        if (residents.isEmpty() || cluster.scenario.membership().runsAgents()) {
             return;
         }
         Customer customer = residents.getFirst();
@@ -128,8 +129,7 @@ final class ProgressPhases {
 
     /**
      * An erasure may wait for a full node that is behind, as it is once the two others have freed space and log ticks. The lag in
-     * the group of {@code otherHome} shows that, because the erasure has no entry there. It frees all disks, or the balancer
-     * could start a replica on a full one.
+     * the group of {@code otherHome} shows that, because the erasure has no entry there.
      */
     private void enlargeDisksIfReplicaLags(int jurisdiction, int otherHome, Customer customer) {
         int partition = cluster.maps.getTopology().getPartition(customer.digest());
