@@ -101,6 +101,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [HTTP throughput](http-throughput.md)
 - [Overload, hot customers and the loop's scheduler](overload.md)
 - [What the fixes cost the main job](cost-of-fixes.md)
+- [Where the manual disagreed with itself or the product](manual-contradictions.md)
 - [Comparing with RheaKV and etcd](comparison.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Which threads run on which CPUs](cpu-layout.md)
