@@ -7,7 +7,7 @@ had filled the volumes, and stayed after their deadlines.
 
 **Cause.** A resolve stopped with new erasures, at 12 MiB of preallocated log, while prepares continued down to 8 MiB. The sweeper needed as much space as a put.
 
-**Fix.** The sweeper is admitted like an erasure. On real volumes, all 1,068 records were then deleted, and writes resumed. An inquiry from a node, an abort, and the commit of
+**Fix.** The sweeper is admitted like an erasure ([later, less far](expiry-uses-up-log-space-of-erasures.md)). On real volumes, all 1,068 records were then deleted, and writes resumed. An inquiry from a node, an abort, and the commit of
 a part of up to 2 KiB may use half of the log's reserve. That needs level 2, because a follower of 0.4.0 would refuse the entry and block its group.
 
 **Cost.** Those steps share their space with revocations. Some thousands of open intents can use it up.

@@ -4,6 +4,8 @@ package io.domicile.storage;
 public enum LogPriority {
     /** What an idle shard writes too. */
     PERIODIC(0),
+    /** The deletion of expired records that no request waits for. It frees no space before a checkpoint. */
+    EXPIRY(0),
     /** The start of an erasure. */
     ERASURE(1),
     /** A write that a leader has admitted, or the end of an erasure or a move. It stops at the log's reserve. */
@@ -13,7 +15,7 @@ public enum LogPriority {
     /** Votes, starts and checkpoints. */
     CONTROL(4);
 
-    /** It is part of the wire format. */
+    /** It is part of the wire format. No peer checks for {@link #PERIODIC}, so {@link #EXPIRY} shares its level. */
     public final int level;
 
     LogPriority(int level) {

@@ -140,7 +140,7 @@ public interface WriteAheadLog extends AutoCloseable {
     }
 
     default boolean hasSpaceFor(LogPriority priority) {
-        return priority.level >= getMinPriority().level;
+        return priority.compareTo(getMinPriority()) >= 0;
     }
 
     /** Returns the lowest priority for which the log has space. */

@@ -17,6 +17,7 @@ import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,7 +177,9 @@ public final class ExpirySweeper {
             if (customer.isLockedForWrites()) {
                 // It runs after the release and before the next prepare, so a series of transactions cannot starve it.
                 return false;
-            } else if (!RecordExpirer.acceptsChange(customer) || !customer.admitsErasure() || health.isBacklogged()) {
+            } else if (!RecordExpirer.acceptsChange(customer)
+                    || !customer.admitsChange(LogPriority.EXPIRY)
+                    || health.isBacklogged()) {
                 return finishTask();
             } else if (customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals()) {
                 return false;

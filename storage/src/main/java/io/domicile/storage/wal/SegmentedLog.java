@@ -404,6 +404,9 @@ public final class SegmentedLog implements WriteAheadLog {
         if (headroomBytes > settings.headroomBytes() * 3 / 4) {
             return LogPriority.PERIODIC;
         }
+        if (headroomBytes > settings.headroomBytes() / 2) {
+            return LogPriority.EXPIRY;
+        }
         if (headroomBytes > 0) {
             return headroomBytes > settings.headroomBytes() / 4 ? LogPriority.ERASURE : LogPriority.ADMITTED_CHANGE;
         }

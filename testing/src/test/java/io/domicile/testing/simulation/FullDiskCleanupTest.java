@@ -13,11 +13,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that frees a lock or space continues on full disks. */
 class FullDiskCleanupTest {
     private static final int OBSERVATION_MILLIS = 30_000;
+    private static final int EXPIRING_RECORD_COUNT = 500;
 
     @Test
     void releasesLockOfDeadCoordinator() {
@@ -56,6 +59,30 @@ class FullDiskCleanupTest {
 
             long expiredCount = script.sumCounters(EU, "records_expired");
             assertThat(expiredCount).as("records_expired").isOne();
+        });
+    }
+
+    /** With two full disks, the leader has space and knows that of the followers only from their heartbeats. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void expiryLeavesLogSpaceForErasure(int fullNodeCount) {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            for (int index = 0; index < EXPIRING_RECORD_COUNT; index++) {
+                ExpirySteps.putRecord(script, "token" + index, "v", 20 + index / 10);
+            }
+            // These unsaved changes need more space than the store has reserved.
+            script.write(EU, "large", "v".repeat(200_000));
+            script.cluster
+                    .listNodes(EU)
+                    .reversed()
+                    .subList(0, fullNodeCount)
+                    .forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(3 * OBSERVATION_MILLIS);
+
+            Response erasure = script.await(FullDiskErasureTest.startErasure(script, script.neighbors.getFirst()));
+
+            assertThat(erasure.getFailure().getDetail()).isEmpty();
+            assertThat(erasure).matches(Response::hasMove);
         });
     }
 
