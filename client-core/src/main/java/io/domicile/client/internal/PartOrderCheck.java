@@ -76,6 +76,7 @@ final class PartOrderCheck {
     private void sendLookup(int index, List<ByteString> fingerprints, long keyExpiryNanos) {
         Part part = transaction.parts.get(index);
         Request request = part.createRequest()
+                .setKeepHome(true)
                 .setTransaction(PLACEHOLDER)
                 .setPart(TransactionPart.newBuilder()
                         .setFailure(NO_OTHER_ORDER)

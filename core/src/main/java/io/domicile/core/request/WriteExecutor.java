@@ -393,7 +393,7 @@ final class WriteExecutor {
         }
         if (Deduplicator.isStoredUnderKey(request, failure)) {
             counters.count(Counter.FAILED_CONDITIONS_STORED);
-        } else if (request.getAfterUnknownOutcome()) {
+        } else if (request.getAfterUnknownOutcome() && !isLookup(request)) {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
             counters.count(Counter.FAILURES_FENCED);
         } else {
@@ -447,7 +447,10 @@ final class WriteExecutor {
 
     /** Returns why the write cannot be accepted now, or null. */
     private Response.@Nullable Builder checkAdmission(OwnedCustomer customer, RequestView request) {
-        if (!customer.admitsContents() && !isAdmittedOnFullDisk(customer, request) && !isReplay(customer, request)) {
+        if (!customer.admitsContents()
+                && !isAdmittedOnFullDisk(customer, request)
+                && !isLookup(request)
+                && !isReplay(customer, request)) {
             Response.Builder refusal = Failures.createUnavailable("too few replicas have free disk space");
             refusal.getFailureBuilder().setOutOfSpace(customer.isSpaceExhausted());
             responses.markResidence(customer.getPlacement());
@@ -464,6 +467,10 @@ final class WriteExecutor {
                     "the customer index of shard " + localShard + " is full; raise memory_mib or add a node");
             refusal.getFailureBuilder().setOutOfSpace(true);
             return refusal;
+        }
+        if (isLookup(request) && !customer.hasProposals()) {
+            // Its answer waits for no commit.
+            return null;
         }
         if (customer.getLeader().isBlockedByStall()) {
             if (isReplay(customer, request)) {
@@ -493,6 +500,13 @@ final class WriteExecutor {
                         && !Catalog.accessesReport(request.toMessage().getTransaction())
                         && customer.admitsChange(LogPriority.CATALOG_EDIT)
                 : Requests.isErase(request.toMessage()) && customer.admitsErasure();
+    }
+
+    /** Such a part only reads a marker or another customer's key. No attempt of it has an effect, so it needs no fence. */
+    private static boolean isLookup(RequestView request) {
+        return request.hasPart()
+                && request.getPart().hasFailure()
+                && request.getIdempotencyKey().isEmpty();
     }
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled or stalled. */
