@@ -13,4 +13,4 @@ by different routes, their first jurisdiction said that none could run the trans
 
 **Limit.** Equal hints are passed on unchecked, like that of a single customer, so one of the customers may have moved on.
 
-**Tests.** `TransactionKeyTest.gatewayReplaysPaymentOfErasedPayer` and `gatewayGivesHintIfCustomersHaveReachedOneJurisdictionByDifferentRoutes`.
+**Tests.** `TransactionKeyTest.replaysPaymentOfErasedPayer` and `gatewayGivesHintIfCustomersHaveReachedOneJurisdictionByDifferentRoutes`.

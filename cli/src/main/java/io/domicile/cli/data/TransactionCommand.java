@@ -109,12 +109,14 @@ public final class TransactionCommand implements Callable<Integer> {
                 connection.sendRequest(parts.getFirst().customerId(), client -> client.transactAcross(parts, options));
         console.printResult(
                 transaction.convertResults(results),
-                () -> IntStream.range(0, results.parts().size())
-                        .mapToObj(index -> "part " + index + (results.replayed() ? " (replayed), " : ", ")
-                                + formatResult(
-                                        transaction.parts().get(index).toTransaction(),
-                                        results.parts().get(index)))
-                        .collect(Collectors.joining("\n")));
+                () -> results.parts().isEmpty()
+                        ? "replayed; the result was erased with the first customer"
+                        : IntStream.range(0, results.parts().size())
+                                .mapToObj(index -> "part " + index + (results.replayed() ? " (replayed), " : ", ")
+                                        + formatResult(
+                                                transaction.parts().get(index).toTransaction(),
+                                                results.parts().get(index)))
+                                .collect(Collectors.joining("\n")));
     }
 
     private byte[] readJson(@Nullable String text) throws IOException {

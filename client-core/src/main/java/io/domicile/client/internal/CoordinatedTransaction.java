@@ -84,7 +84,7 @@ final class CoordinatedTransaction<T> {
     private int extensionMillis;
 
     /** Until then, the first customer's residence is confirmed, so later parts may carry its idempotency key. */
-    private long firstKeyExpiryNanos;
+    private volatile long firstKeyExpiryNanos;
 
     private boolean isOrderChecked;
     private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
@@ -401,7 +401,9 @@ final class CoordinatedTransaction<T> {
             checkOrder(reply, /* isKeyUsed= */ true, () -> reportFailure(reply, failure));
         } else if (transaction.restrictsHints && failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION) {
             checkHint(reply, failure, 0);
-        } else if (transaction.restrictsHints && isAbsence(failure) && failure.getPartIndex() == 0 && hasKey()) {
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND
+                && failure.getPartIndex() == 0
+                && hasKey()) {
             consultResidents(reply, failure, () -> listener.accept(new Outcome<>(List.of(reply.result()), failure)));
         } else {
             listener.accept(new Outcome<>(List.of(reply.result()), restrictHint(failure)));
@@ -574,11 +576,32 @@ final class CoordinatedTransaction<T> {
     }
 
     private void sendPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {
-        Part part = transaction.parts.get(index);
-        boolean looksUpKey = index > 0 && hasKey() && !isOrderChecked && !step.hasFailure();
-        if (looksUpKey) {
+        if (index > 0 && hasKey() && !isOrderChecked && !step.hasFailure()) {
             step.setKeyLookup(KeyLookup.getDefaultInstance());
+            confirmFirstResidence(() -> dispatchPart(index, step, onReply));
+        } else {
+            dispatchPart(index, step, onReply);
         }
+    }
+
+    /** Renews {@link #firstKeyExpiryNanos} if it has passed. If that fails, {@code nextStep} runs too, and omits the key. */
+    private void confirmFirstResidence(Runnable nextStep) {
+        if (coordinator.clock.getMonotonicNanos() - firstKeyExpiryNanos < 0) {
+            nextStep.run();
+            return;
+        }
+        Part first = transaction.parts.get(0);
+        coordinator.dispatcher.accept(new ResidenceCheck(
+                first.digest(), first.issuer(), startNanos, (check, response) -> {
+                    if (!response.hasFailure()) {
+                        firstKeyExpiryNanos = check.getResidenceExpiryNanos();
+                    }
+                    nextStep.run();
+                }));
+    }
+
+    private void dispatchPart(int index, TransactionPart.Builder step, Consumer<Reply<T>> onReply) {
+        Part part = transaction.parts.get(index);
         TransactionPart fields = step.setId(id)
                 .setPartCount(transaction.writingPartCount)
                 .setFingerprint(index == 0 ? transaction.fingerprint : ByteString.EMPTY)
@@ -593,7 +616,7 @@ final class CoordinatedTransaction<T> {
             }
             onReply.accept(decodeReply(index, finished, response));
         });
-        if (looksUpKey) {
+        if (fields.hasKeyLookup()) {
             call.attachFirstKey(transaction.idempotencyKey, firstKeyExpiryNanos);
         }
         call.setTransaction(

@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.testing.KnownBugException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,37 @@ class TransactionKeyTest {
 
             assertThat(transfers.await(outcome).failure()).isNull();
             assertThat(transfers.script.sumCounters(EU, "intents_aborted")).isOne();
+            transfers.setAgentsPaused(false);
+            transfers.assertPaid(10);
+        });
+    }
+
+    /** The second part is sent 1.6 s after the first and takes 0.4 s, so the decide follows after the residence window. */
+    @Test
+    void commitsFirstAttemptWhosePreparesOutlastResidenceWindow() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            transfers.setAgentsPaused(true);
+            transfers.holdSteps(request -> request.getPart().hasKeyLookup());
+            CompletableFuture<Outcome<TransactionResult>> outcome = transfers.startTransaction(
+                    "pay-1",
+                    List.of(
+                            createAdd(transfers.payer, -10),
+                            createAdd(script.neighbors.getFirst(), 1),
+                            createAdd(transfers.payee, 10)));
+            script.runForMillis(1_600);
+            script.cluster
+                    .listNodes(EU)
+                    .forEach(node -> node.getDevice().disk.delayQueues("log-commit", Duration.ofMillis(400)));
+            transfers.holdSteps(_ -> false);
+            transfers.releaseSteps();
+            script.runForMillis(300);
+            script.cluster
+                    .listNodes(EU)
+                    .forEach(node -> node.getDevice().disk.delayQueues("log-commit", Duration.ZERO));
+
+            assertThat(transfers.await(outcome).failure()).isNull();
+            assertThat(script.sumCounters(EU, "intents_prepared")).isEqualTo(2);
             transfers.setAgentsPaused(false);
             transfers.assertPaid(10);
         });
@@ -219,10 +251,11 @@ class TransactionKeyTest {
         });
     }
 
-    @Test
-    void gatewayReplaysPaymentOfErasedPayer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaysPaymentOfErasedPayer(boolean isGateway) {
         TransferScript.run(transfers -> {
-            transfers.coordinator.isGateway = true;
+            transfers.coordinator.isGateway = isGateway;
             transfers.pay(10, "pay-1");
             transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, ""));
             transfers.script.runForMillis(5_000);
