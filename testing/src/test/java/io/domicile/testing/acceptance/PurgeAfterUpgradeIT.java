@@ -21,9 +21,7 @@ class PurgeAfterUpgradeIT {
         curl.createCustomer("eu:ada");
         curl.putRecord("eu:ada", "card", CARD_NUMBER);
         assertThat(sendOrder().requireStatus(200).body()).contains(CARD_NUMBER);
-        List.of("eu", "us", "br").forEach(jurisdiction -> CLUSTER.runLocal("kill", jurisdiction));
-        CLUSTER.setCommandLine(CommandResult::runInProcess).startAllNodes();
-        CLUSTER.runUntilSuccess("upgrade finalize");
+        upgradeCluster(CLUSTER);
 
         curl.sendRequest("DELETE", "eu:ada/records/card").requireStatus(204);
         CLUSTER.runUntilSuccess("customer purge eu:ada --yes --wait");
@@ -32,10 +30,20 @@ class PurgeAfterUpgradeIT {
         assertThat(replay).doesNotContain(CARD_NUMBER).contains("a purge has erased");
     }
 
-    /** The answer {@code outcome_unknown} is retryable, but final for a result whose values a purge has erased. */
     private Curl.Response sendOrder() {
         String body = """
                 {"operations": [{"op": "put", "key": "order", "value": "1"}, {"op": "get", "key": "card"}]}""";
+        return sendKeyedTransaction(curl, body);
+    }
+
+    static void upgradeCluster(ClusterExtension cluster) {
+        List.of("eu", "us", "br").forEach(jurisdiction -> cluster.runLocal("kill", jurisdiction));
+        cluster.setCommandLine(CommandResult::runInProcess).startAllNodes();
+        cluster.runUntilSuccess("upgrade finalize");
+    }
+
+    /** The answer {@code outcome_unknown} is retryable, but final for a result whose values a purge has erased. */
+    static Curl.Response sendKeyedTransaction(Curl curl, String body) {
         AtomicReference<Curl.Response> response = new AtomicReference<>();
         ClusterExtension.waitUntil("the order gets a final answer", () -> {
             response.set(
