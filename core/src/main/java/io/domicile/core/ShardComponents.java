@@ -340,6 +340,7 @@ final class ShardComponents {
                 localShard,
                 settings,
                 clock,
+                hybridClock,
                 random,
                 counters,
                 health,

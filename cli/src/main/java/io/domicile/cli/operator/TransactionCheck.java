@@ -63,7 +63,7 @@ final class TransactionCheck {
             uncheckedCustomers.forEach(
                     digest -> lines.add(
                             "Unchecked: customer " + digest
-                                    + " has left, and its jurisdiction cannot list all its transactions. A counterpart here may lack its part."));
+                                    + " has left, and not all its transactions can be listed, or one names an id that is unknown here. A counterpart here may lack its part, or be lost."));
             erasedCustomers.forEach(digest -> lines.add("Erased: customer " + digest
                     + " was erased in the searched time, so a counterpart's lost part cannot be found."));
             return lines;

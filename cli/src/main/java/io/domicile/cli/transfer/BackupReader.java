@@ -57,7 +57,7 @@ final class BackupReader implements AutoCloseable {
         LAST
     }
 
-    private record Agent(BackupClient client, long time) {}
+    private record Agent(BackupClient client, long time, RestoreAudit.Bounds bounds) {}
 
     private final Router router;
     private final Console console;
@@ -91,7 +91,7 @@ final class BackupReader implements AutoCloseable {
     /** Returns the audit of a restore of the customers with {@code digests}, in the jurisdiction of {@code client}. */
     RestoreAudit createAudit(DomicileClient client, Set<Digest> digests) {
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
-        return new RestoreAudit(agent.client::requestPage, agent.time, digests);
+        return new RestoreAudit(agent.client::requestPage, agent.time, agent.bounds, digests);
     }
 
     private State readState(DomicileClient client, String customerId, boolean includesSystemRecords) {
@@ -161,7 +161,10 @@ final class BackupReader implements AutoCloseable {
         if (report.getRestorePoint() < neededTime) {
             console.printProgress("warning: " + backup.describeDelay(report) + ", so later writes are not counted");
         }
-        Agent agent = new Agent(backup, time != null ? time : report.getRestorePoint());
+        // The restore point is below neededTime only after the timeout, by which every node's clock has passed that.
+        RestoreAudit.Bounds bounds =
+                new RestoreAudit.Bounds(report.getRestorePoint(), Math.max(report.getRestorePoint(), neededTime));
+        Agent agent = new Agent(backup, time != null ? time : report.getRestorePoint(), bounds);
         backup.warnIfUnproven(report, agent.time, console::printProgress);
         return agent;
     }

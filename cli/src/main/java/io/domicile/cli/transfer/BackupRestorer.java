@@ -106,7 +106,13 @@ public final class BackupRestorer {
                 console.printProgress(formatOutcomes(previews).toString());
             }
             confirmation.requireConfirmation(describeEffects(previews));
-            printOutcomes(console, runConcurrently(previews, preview -> applyRestore(context, preview)), "");
+            List<Outcome> outcomes = runConcurrently(previews, preview -> applyRestore(context, preview));
+            printOutcomes(
+                    console,
+                    outcomes,
+                    outcomes.stream().anyMatch(outcome -> outcome.state().equals("restored"))
+                            ? "; transactions between failed and restored customers are partial until the command is repeated"
+                            : "");
         }
     }
 
@@ -169,7 +175,7 @@ public final class BackupRestorer {
             throw new DomicileException(
                     ErrorCode.CONDITION_FAILED,
                     "the restore would leave " + describePartialTransactions(partialTransactions)
-                            + "; name the other customers too, or pass --accept-partial-transactions");
+                            + "; name the other customers too and stop their writers, or pass --accept-partial-transactions");
         }
     }
 

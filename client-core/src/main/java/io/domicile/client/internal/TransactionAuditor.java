@@ -45,7 +45,7 @@ public final class TransactionAuditor {
      * What a search has found.
      *
      * @param partialTransactions oldest first
-     * @param uncheckedCustomers those who have left, and whose links could not all be read
+     * @param uncheckedCustomers those who have left, and whose links could not all be read or evaluated
      * @param erasedCustomers those who were erased since the start time, with their parts and links
      */
     public record Result(
@@ -176,7 +176,7 @@ public final class TransactionAuditor {
     private CompletableFuture<Void> checkLink(Digest digest, TransactionLink link) {
         List<Digest> counterparts = Digest.joinHalves(link.getCounterpartDigestsList());
         List<CompletableFuture<Boolean>> answers = counterparts.stream()
-                .map(other -> checkMissingPart(other, link))
+                .map(other -> checkMissingPart(digest, other, link))
                 .toList();
         return awaitAll(answers.stream()).thenRun(() -> {
             List<Digest> missing = IntStream.range(0, answers.size())
@@ -195,10 +195,13 @@ public final class TransactionAuditor {
         });
     }
 
-    /** Returns whether the customer lacks its part, or has only an intent that its decider will abort. */
-    private CompletableFuture<Boolean> checkMissingPart(Digest digest, TransactionLink link) {
+    /** Returns whether {@code digest} lacks its part of the {@code link} of {@code linkOwner}, or has only an intent that its decider will abort. */
+    private CompletableFuture<Boolean> checkMissingPart(Digest linkOwner, Digest digest, TransactionLink link) {
         return findLink(digest, link).thenCompose(part -> {
             if (part.getDeciderDigestCount() == 0) {
+                if (part.getIsUnknownId() && link.getPrecedesLostMove()) {
+                    uncheckedCustomers.add(linkOwner);
+                }
                 // A counterpart of another stay need never have been here.
                 return CompletableFuture.completedFuture(
                         part.getLacksLink() || (part.getIsUnknownId() && !link.getIsFromOtherStay()));

@@ -65,6 +65,19 @@ record PartLister(ShardSeeder.PageSource backup, long time) {
                 .setParts(parts);
     }
 
+    /** Returns the pages of a customer as one, with its part of {@code decisionTime}, and with its id as the only record. */
+    BackupCustomer readCounterpart(Digest digest, long decisionTime) {
+        BackupCustomer.Builder merged = BackupCustomer.newBuilder();
+        PartQuery.Builder parts =
+                PartQuery.newBuilder().setAfterTime(decisionTime - 1).setEndTime(decisionTime);
+        visitCustomers(
+                List.of(createQuery(digest, digest, parts)
+                        .setIncludesSystemRecords(true)
+                        .build()),
+                (_, page) -> (page.getFirst() ? merged.clear() : merged).mergeFrom(page));
+        return merged.build();
+    }
+
     void visitCustomers(Collection<BackupQuery> queries, Visitor visitor) {
         ArrayDeque<BackupQuery> unsent = new ArrayDeque<>(queries);
         ArrayDeque<OpenRequest> openRequests = new ArrayDeque<>();

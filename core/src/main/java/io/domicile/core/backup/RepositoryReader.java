@@ -135,7 +135,7 @@ final class RepositoryReader {
         BackupChain chain = selection.chain();
         customer.setHeader(header.describeSource(chain));
         if (query.hasParts()) {
-            return startParts(selection, header, customer);
+            return startParts(digest, selection, header, customer);
         }
         Stamp end = includeDecidedPart(digest, new Stamp(chain.getIncarnation(), selection.time()), chain);
         StoredRecord write = repository.findLastWrite(digest, chain, end.time());
@@ -161,9 +161,12 @@ final class RepositoryReader {
     }
 
     private BackupPosition startParts(
-            ChainSelector.Selection selection, StoredHeader header, BackupCustomer.Builder customer) {
+            Digest digest, ChainSelector.Selection selection, StoredHeader header, BackupCustomer.Builder customer) {
         int incarnation = selection.chain().getIncarnation();
-        customer.setMatch(selection.match()).setTime(selection.time()).setStateIncarnation(incarnation);
+        customer.setMatch(selection.match())
+                .setTime(selection.time())
+                .setStateIncarnation(incarnation)
+                .setPrecedesRestore(repository.hasRestoreAfter(digest, new Stamp(incarnation, selection.time())));
         return BackupPosition.newBuilder()
                 .setGeneration(header.storeGeneration())
                 .setIncarnation(incarnation)

@@ -1,6 +1,7 @@
 package io.domicile.core.backup;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPart;
@@ -27,10 +28,20 @@ public final class RestoreAudit {
      */
     public record Result(List<String> transactions, OptionalLong checkedVersion) {}
 
+    /**
+     * The decision times that separate the transactions before a command from those that may be concurrent with it.
+     *
+     * @param restorePoint the agent has every part up to it
+     * @param startTime every part up to it precedes the command's first restore
+     */
+    public record Bounds(long restorePoint, long startTime) {}
+
     private final PartLister lister;
+    private final Bounds bounds;
     private final Set<Digest> restoredDigests;
 
-    public RestoreAudit(ShardSeeder.PageSource backup, long time, Set<Digest> restoredDigests) {
+    public RestoreAudit(ShardSeeder.PageSource backup, long time, Bounds bounds, Set<Digest> restoredDigests) {
+        this.bounds = bounds;
         lister = new PartLister(backup, time);
         this.restoredDigests = restoredDigests;
     }
@@ -65,10 +76,16 @@ public final class RestoreAudit {
     }
 
     private void checkPart(BackupPart part, List<String> transactions) {
+        if (part.getDecisionTime() > bounds.startTime && !part.getIsUnknown()) {
+            // The command may have restored a counterpart before this transaction, which then keeps its part.
+            transactions.add("the transaction of " + HybridTimes.formatTime(part.getDecisionTime())
+                    + ", which ran during the command");
+            return;
+        }
         List<String> names = new ArrayList<>();
         for (Digest counterpart : Digest.joinHalves(part.getCounterpartDigestsList())) {
             if (!restoredDigests.contains(counterpart)) {
-                BackupCustomer other = readCounterpart(counterpart, part.getDecisionTime());
+                BackupCustomer other = lister.readCounterpart(counterpart, part.getDecisionTime());
                 if (!hasPresence(other, part)) {
                     names.add(
                             other.getRecordsCount() > 0
@@ -82,26 +99,14 @@ public final class RestoreAudit {
         }
     }
 
-    /** Returns its pages as one, with its part of {@code decisionTime}, and with its id as the only record. */
-    private BackupCustomer readCounterpart(Digest digest, long decisionTime) {
-        BackupCustomer.Builder merged = BackupCustomer.newBuilder();
-        PartQuery.Builder parts =
-                PartQuery.newBuilder().setAfterTime(decisionTime - 1).setEndTime(decisionTime);
-        lister.visitCustomers(
-                List.of(lister.createQuery(digest, digest, parts)
-                        .setIncludesSystemRecords(true)
-                        .build()),
-                (_, page) -> (page.getFirst() ? merged.clear() : merged).mergeFrom(page));
-        return merged.build();
-    }
-
-    /** Returns whether {@code other} is as the restore leaves {@code part}. One without a part has only read, and stored no key. */
-    private static boolean hasPresence(BackupCustomer other, BackupPart part) {
+    /** Returns whether {@code other} is as the restore leaves {@code part}. One without a part has only read, unless the agent lags. */
+    private boolean hasPresence(BackupCustomer other, BackupPart part) {
         PartPresence expected = part.getPresenceInState();
         if (PartLister.findDepartureTime(other.getHeader()) >= part.getDecisionTime()) {
             return expected == PartPresence.PART_PRESENCE_APPLIED;
         }
         return other.getMatch() != BackupMatch.BACKUP_MATCH_NONE
+                && (other.getPartsCount() > 0 || part.getDecisionTime() <= bounds.restorePoint)
                 && other.getPartsList().stream()
                         .allMatch(each -> expected != PartPresence.PART_PRESENCE_UNCERTAIN
                                 && each.getPresenceOnNodes() == expected);

@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPart;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.PartPresence;
 import io.domicile.protocol.wire.PartQuery;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -43,6 +46,7 @@ public final class SeedAudit {
     private final Set<Digest> unreadableDigests = new HashSet<>();
     private final Set<Digest> departedDigests = new HashSet<>();
     private final List<InexactState> inexactStates = new ArrayList<>();
+    private final Set<Digest> restoredDigests = new TreeSet<>();
     private final Set<Integer> exactIncarnations = new HashSet<>();
 
     /** No customer of {@link #departedDigests} has resided here after it. */
@@ -67,6 +71,7 @@ public final class SeedAudit {
             audit.visitPartitions(audit.lastAbsenceTime, audit::checkDepartures);
         }
         audit.checkIncarnations();
+        audit.checkRestores();
         return audit;
     }
 
@@ -116,7 +121,11 @@ public final class SeedAudit {
         }
         if (!isSeededWithRecords(summary)) {
             return;
-        } else if (summary.getMatch() == BackupMatch.BACKUP_MATCH_EXACT) {
+        }
+        if (summary.getPrecedesRestore()) {
+            restoredDigests.add(PartLister.getDigest(summary));
+        }
+        if (summary.getMatch() == BackupMatch.BACKUP_MATCH_EXACT) {
             exactIncarnations.add(summary.getStateIncarnation());
             return;
         } else if (page.getFirst()) {
@@ -165,6 +174,47 @@ public final class SeedAudit {
                         .build())
                 .toList();
         lister.visitCustomers(queries, (summary, page) -> addFinding(summary, page.getPartsList(), _ -> true));
+    }
+
+    /** A restore after one customer's state can have changed an earlier part, which an inexact or departed counterpart shows changed. */
+    private void checkRestores() {
+        Set<Digest> inexactDigests =
+                inexactStates.stream().map(InexactState::digest).collect(Collectors.toSet());
+        if (inexactDigests.isEmpty() && departedDigests.isEmpty()) {
+            return;
+        }
+        PartQuery.Builder changedParts =
+                PartQuery.newBuilder().setAfterTime(0).setEndTime(time).setOnlyChanged(true);
+        for (Digest digest : restoredDigests) {
+            List<BackupPart> parts = new ArrayList<>();
+            lister.visitCustomers(
+                    List.of(lister.createQuery(digest, digest, changedParts).build()),
+                    (_, page) -> parts.addAll(page.getPartsList()));
+            parts.stream()
+                    .filter(part -> part.getPresenceInState() != PartPresence.PART_PRESENCE_UNCERTAIN
+                            && part.getPresenceOnNodes() != PartPresence.PART_PRESENCE_UNCERTAIN)
+                    .forEach(part -> checkRestoredPart(digest, part, inexactDigests));
+        }
+    }
+
+    private void checkRestoredPart(Digest digest, BackupPart part, Set<Digest> inexactDigests) {
+        for (Digest counterpart : Digest.joinHalves(part.getCounterpartDigestsList())) {
+            if (inexactDigests.contains(counterpart)
+                    || (inexactDigests.contains(digest) && !departedDigests.contains(counterpart))) {
+                for (BackupPart other : lister.readCounterpart(counterpart, part.getDecisionTime())
+                        .getPartsList()) {
+                    if (other.getPresenceInState() != part.getPresenceInState()) {
+                        if (inexactDigests.contains(counterpart)) {
+                            partsByDigest.putIfAbsent(counterpart, other);
+                        } else {
+                            partsByDigest.putIfAbsent(digest, part);
+                        }
+                    }
+                }
+            } else if (departedDigests.contains(counterpart)) {
+                partsByDigest.putIfAbsent(digest, part);
+            }
+        }
     }
 
     /** An agent of release 0.4.0 lists no parts, so all between the seed's time and {@code otherTime} are unknown if it {@code mayHaveParts}. */

@@ -126,7 +126,7 @@ public final class RecoveryCoordinator {
         if (incarnation == 0) {
             surveyJurisdictions();
         } else if (order.getEndsSearch()) {
-            incarnations.endSearch(incarnation, context.clock().getWallMillis());
+            incarnations.endSearch(incarnation, Math.max(context.clock().getWallMillis(), context.readHybridMillis()));
         } else if (!order.getStart()) {
             if (incarnation > incarnations.getCurrent() && incarnation >= incarnations.getLastOrdered()) {
                 if (order.getContinuesRecovery()) {

@@ -55,7 +55,7 @@ final class WriteTimeRecorder {
         }
         if (hasNewEntries) {
             incarnations.setNewestWriteMillis(
-                    context.clock().getWallMillis(),
+                    readTimeMillis(),
                     context.partitions().getAll().stream()
                             .filter(partition -> !partition.getGroups().stream().allMatch(this::isServingCustomers))
                             .map(Partition::getIndex)
@@ -67,7 +67,7 @@ final class WriteTimeRecorder {
 
     /** Without this time, a recovery could not tell an idle disk from an old one. */
     private void recordIdleTime() {
-        long wallMillis = context.clock().getWallMillis();
+        long wallMillis = readTimeMillis();
         long recordedMillis = Math.max(incarnations.getNewestWriteMillis(), incarnations.getCaughtUpMillis());
         int catalogPartition = context.localShard().getTopology().getCatalogPartition();
         if (recordedMillis > 0
@@ -76,6 +76,11 @@ final class WriteTimeRecorder {
                         .allMatch(group -> group.getPartition() == catalogPartition || isServingCustomers(group))) {
             incarnations.setCaughtUpMillis(wallMillis);
         }
+    }
+
+    /** The search for partial transactions starts from this time, so it must not exceed the decision times of later ones. */
+    private long readTimeMillis() {
+        return Math.min(context.clock().getWallMillis(), context.readHybridMillis());
     }
 
     private boolean isServingCustomers(RaftGroup group) {

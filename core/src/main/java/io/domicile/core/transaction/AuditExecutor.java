@@ -16,6 +16,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.RecordStore;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Executes the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
@@ -46,6 +47,7 @@ public final class AuditExecutor {
     /** Answers {@code step}, now or later, or returns false if it must run again. */
     public boolean execute(OwnedCustomer customer, TransactionAudit step, Consumer<Response.Builder> responder) {
         Placement placement = customer.getPlacement();
+        int generation = customer.getHeader().getGeneration();
         boolean isResident = Customers.isResident(placement);
         boolean hasRecovered = links.isFromEarlierIncarnation(0);
         LinkPage page = LinkPage.getDefaultInstance();
@@ -60,19 +62,43 @@ public final class AuditExecutor {
             }
         } else if (hasRecovered && isResident) {
             page = links.readPage(
-                    customer.getDigest(), Moves.getArrivalGeneration(customer.getHeader()), step.getListLinks());
+                    customer.getDigest(), Moves.getArrivalGeneration(generation, placement), step.getListLinks());
         } else if (hasRecovered && placement.getErased()) {
             page = LinkPage.newBuilder().setIsErased(true).build();
         } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
-            fetcher.fetchLinks(customer.getDigest(), placement, step.getListLinks(), responder);
+            fetcher.fetchLinks(
+                    customer.getDigest(),
+                    placement,
+                    step.getListLinks(),
+                    response -> responder.accept(markLocalLinks(response, placement, generation)));
             return true;
         }
         if (page == null) {
             customer.requestNextStep();
             return false;
         }
-        responder.accept(Response.newBuilder().setLinkPage(page));
+        responder.accept(markLocalLinks(Response.newBuilder().setLinkPage(page), placement, generation));
         return true;
+    }
+
+    /** Relates the links of other stays to the moves from here. A link's generation is the attempt of an arrival, or of a later purge. */
+    private static Response.Builder markLocalLinks(Response.Builder response, Placement placement, int generation) {
+        if (!response.hasLinkPage()) {
+            return response;
+        }
+        for (TransactionLink.Builder link : response.getLinkPageBuilder().getLinksBuilderList()) {
+            List<Move> laterMoves = placement.getMovesList().stream()
+                    .filter(move -> Moves.isCommitted(move) && move.getAttempt() > link.getGeneration())
+                    .toList();
+            if (laterMoves.stream().anyMatch(move -> move.getArrivalAttempt() <= link.getGeneration())) {
+                link.clearIsFromOtherStay();
+            } else if (laterMoves.isEmpty() && !Customers.isResident(placement)) {
+                // A recovery does not reconstruct a move that was done.
+                link.setPrecedesLostMove(link.getGeneration() < generation);
+            }
+            link.clearGeneration();
+        }
+        return response;
     }
 
     private LinkPage findPart(OwnedCustomer customer, TransactionLink link) {

@@ -57,7 +57,7 @@ public final class LinkReader {
                 : TransactionLink.getDefaultInstance();
     }
 
-    /** Like {@link #readPage}, for another jurisdiction, to which every stay is another one. */
+    /** Like {@link #readPage}, for another jurisdiction, which recognizes its own stays by the generations. */
     public @Nullable LinkPage readAllStays(Digest digest, long afterTime) {
         return readPage(digest, Integer.MAX_VALUE, afterTime);
     }
@@ -81,7 +81,6 @@ public final class LinkReader {
                 return false;
             }
             page.addLinks(link.toBuilder()
-                    .clearGeneration()
                     .clearIncarnation()
                     .setDecisionTime(page.getNextAfterTime())
                     .setIsFromOtherStay(isFromOtherStay));

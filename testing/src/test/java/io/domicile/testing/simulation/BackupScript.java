@@ -100,11 +100,14 @@ final class BackupScript {
         };
     }
 
-    /** Returns the only record of {@code customer}, a resident of {@code eu}, to its value at {@code time}. */
+    /** Returns the balance of {@code customer}, a resident of {@code eu}, to its value at {@code time}. */
     void restoreCustomer(Customer customer, long time) {
         BackupCustomer copy = getAgent(EU).readCustomer(customer.digest(), time);
-        List<StoredRecord> records = BackupChecker.listUserRecords(copy);
-        Operation.Builder operation = TransferScript.createRead(customer).getTransaction().getOperations(0).toBuilder()
+        Operation read = TransferScript.createRead(customer).getTransaction().getOperations(0);
+        List<StoredRecord> records = BackupChecker.listUserRecords(copy).stream()
+                .filter(record -> record.getKey().equals(read.getKey()))
+                .toList();
+        Operation.Builder operation = read.toBuilder()
                 .setType(records.isEmpty() ? OperationType.OPERATION_TYPE_DELETE : OperationType.OPERATION_TYPE_PUT);
         records.forEach(record -> operation.setValue(record.getValue()));
         RestoreRecords.Builder restore = RestoreRecords.newBuilder()

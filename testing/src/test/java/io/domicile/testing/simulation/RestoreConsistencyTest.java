@@ -1,15 +1,20 @@
 package io.domicile.testing.simulation;
 
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.backup.RestoreAudit;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup names the customers without whom it would leave a part of a transaction, and no others. */
 class RestoreConsistencyTest {
@@ -131,11 +136,102 @@ class RestoreConsistencyTest {
         });
     }
 
+    @Test
+    void reportsTransactionBetweenTwoRestoresOfOneCommand() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long time = backups.waitForRestorePoint(EU);
+            RestoreAudit.Bounds bounds = readBounds(backups);
+            backups.restoreCustomer(transfers.payer, time);
+            transfers.pay(10, "");
+            backups.waitForRestorePoint(EU);
+
+            assertThat(auditRestore(backups, time, bounds, transfers.payee, transfers.payer))
+                    .isNotEmpty()
+                    .allMatch(transaction -> transaction.endsWith("ran during the command"));
+            assertThat(auditRestore(backups, time, transfers.payee, transfers.payer))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void namesCounterpartWhosePartitionLags() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            long time = backups.waitForRestorePoint(EU);
+            agent.stalledPartition = backups.script.cluster.maps.getTopology().getPartition(transfers.payee.digest());
+            backups.script.runForMillis(3_000);
+            transfers.pay(10, "");
+            long startTime = backups.takeTime(EU);
+            var bounds = new RestoreAudit.Bounds(agent.createReport().getRestorePoint(), startTime);
+
+            assertThat(auditRestore(backups, time, bounds, transfers.payer))
+                    .singleElement()
+                    .asString()
+                    .endsWith("with " + transfers.payee.id());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The restores of one command are separate changes",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferAfterInterruptedCommand() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long time = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            backups.waitForRestorePoint(EU);
+            assertThat(auditRestore(backups, time, transfers.payer, transfers.payee))
+                    .isEmpty();
+
+            backups.restoreCustomer(transfers.payer, time);
+
+            checkTotal(transfers.findTotal(EU));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore leaves no link for the search", withExceptions = KnownBugException.class)
+    void servesNoHalfTransferAfterRecoveryHasLostOneRestore() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            FaultScript script = backups.script;
+            long time = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            backups.waitForRestorePoint(EU);
+            List<SimulatedDisk.Snapshot> copies = RegionRecoveryTest.takeSnapshots(script, EU);
+            backups.restoreCustomer(transfers.payer, time);
+            backups.restoreCustomer(transfers.payee, time);
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            script.recoverJurisdiction(EU, RegionRecoveryTest.restoreSnapshots(script, EU, copies, true));
+
+            checkTotal(transfers.findTotal(US));
+        });
+    }
+
+    private static void checkTotal(Optional<Long> total) {
+        checkPromise(() -> assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+    }
+
+    private static RestoreAudit.Bounds readBounds(BackupScript backups) {
+        long restorePoint = backups.getAgent(EU).createReport().getRestorePoint();
+        return new RestoreAudit.Bounds(restorePoint, restorePoint);
+    }
+
     private static List<String> auditRestore(BackupScript backups, long time, Customer... customers) {
+        return auditRestore(backups, time, readBounds(backups), customers);
+    }
+
+    private static List<String> auditRestore(
+            BackupScript backups, long time, RestoreAudit.Bounds bounds, Customer... customers) {
         SimulatedBackupAgent agent = backups.getAgent(EU);
         RestoreAudit audit = new RestoreAudit(
                 agent.createPageSource(),
                 time,
+                bounds,
                 Stream.of(customers).map(Customer::digest).collect(Collectors.toSet()));
         return Stream.of(customers)
                 .flatMap(customer ->

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
@@ -62,6 +64,39 @@ class SeedConsistencyTest {
             checkTotal(transfers, EU);
             assertThat(transfers.findBalance(EU, transfers.payer)).contains(TransferScript.INITIAL_BALANCE);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void quarantinesOnlyIfRestoreFollowsSeedTime(boolean purgesPayee, boolean seedsBeforeRestore) {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long timeBeforeRestore = payAndRestoreBoth(backups);
+            long timeAfterRestore = backups.waitForRestorePoint(EU);
+            if (purgesPayee) {
+                purgePayee(backups);
+            } else {
+                backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+                backups.waitForRestorePoint(EU);
+            }
+
+            List<SeedAudit.Finding> findings =
+                    auditSeed(backups, seedsBeforeRestore ? timeBeforeRestore : timeAfterRestore);
+
+            Customer expected = purgesPayee ? transfers.payee : transfers.payer;
+            assertThat(findings.stream().map(SeedAudit.Finding::digest).toList())
+                    .isEqualTo(seedsBeforeRestore ? List.of(expected.digest().toString()) : List.of());
+        });
+    }
+
+    /** Returns a time between the transfer and the restores that undo it. */
+    private static long payAndRestoreBoth(BackupScript backups) {
+        long restoredTime = backups.waitForRestorePoint(EU);
+        payAndRequireSuccess(backups.transfers);
+        long time = backups.waitForRestorePoint(EU);
+        backups.restoreCustomer(backups.transfers.payer, restoredTime);
+        backups.restoreCustomer(backups.transfers.payee, restoredTime);
+        return time;
     }
 
     /** The snapshot's links seem to start just before the purge, as a day later. The writes that the purge has kept prove the rest. */

@@ -11,6 +11,7 @@ import static io.domicile.testing.simulation.TransactionRecoveryTest.runWithTwoH
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionAuditor;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -130,6 +131,40 @@ class TransactionSearchTest {
             assertThat(script.cluster.getRecoveryOperator(EU).listQuarantined(QUARANTINE_REASON_PARTIAL_TRANSACTION))
                     .containsExactly(transfers.payer.digest().toString());
             assertThat(transfers.findBalance(US, transfers.payee)).contains(10L);
+        });
+    }
+
+    @Test
+    void reportsDepartedCounterpartOfLostCreation() {
+        TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> copies = takeSnapshots(script, EU);
+            script.call(EU, script.createCustomer(0));
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, "us"));
+            script.runForMillis(10_000);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
+
+            assertThat(getLastResult(script).uncheckedCustomers()).containsExactly(transfers.payer.digest());
+        });
+    }
+
+    @Test
+    void fastClockOfSurvivorDoesNotDelayStartOfSearch() {
+        runWithTwoHomes(transfers -> {
+            FaultScript script = transfers.script;
+            script.getNode(EU, 2)
+                    .machine
+                    .clock
+                    .stepWallClock(Duration.ofMinutes(5).toMillis());
+            script.write(EU, "key", "makes each disk record its time");
+
+            RecoveryOperator operator = recoverHalfTransferWithoutSearch(transfers);
+            finishSearch(script, operator);
+
+            assertThat(operator.listQuarantined(QUARANTINE_REASON_PARTIAL_TRANSACTION))
+                    .hasSize(2);
         });
     }
 
