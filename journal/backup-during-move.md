@@ -9,11 +9,11 @@ The source's nodes still erase at once. Its agent keeps the history, and the lea
 that request once a reply lacks `awaits_backup`. The destination omits that field if:
 
 1. it has no active agent, or only agents of 0.4.0;
-2. one agent has confirmed, after a checkpoint, that a seed would restore the customer's present stay;
+2. one agent has confirmed, after a checkpoint, that it has a snapshot of the customer's present stay from the present incarnation;
 3. it has committed the customer's erasure; or
 4. the customer has left again, and that move is released.
 
-A lost, quarantined or damaged customer without a snapshot keeps the source waiting until an operator restores, releases or erases it. The restore of a lost customer
+A lost, quarantined or damaged customer without such a snapshot keeps the source waiting until an operator restores, releases or erases it. The restore of a lost customer
 used to wait for the source's `done`, which was a deadlock in the first test. It now keeps the arrival unsettled instead, so that later moves wait.
 
 **No deadlock.** `done` waits for lower attempts. The release waits only for higher ones or for one agent, and never for `done` or a statement. Between two full agents, a move

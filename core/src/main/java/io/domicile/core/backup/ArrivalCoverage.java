@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Arrival;
+import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
@@ -54,9 +55,11 @@ final class ArrivalCoverage {
             return false;
         }
         try {
-            return ChainSelector.selectState(
-                            repository.readCurrentChains(digest, header), progressSource.apply(digest), 0)
-                    != null;
+            // After a recovery, an older chain can be that of an earlier stay. Only a served customer gets a new one.
+            List<BackupChain> chains = repository.readCurrentChains(digest, header).stream()
+                    .filter(chain -> chain.getIncarnation() == query.incarnation)
+                    .toList();
+            return ChainSelector.selectState(chains, progressSource.apply(digest), 0) != null;
         } catch (DamagedCustomerException _) {
             return false;
         }

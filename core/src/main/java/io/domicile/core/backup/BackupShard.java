@@ -328,6 +328,10 @@ public final class BackupShard {
 
     private void forgetKeys(Digest digest) {
         getFollower(digest).forgetKey(digest);
+        // The erasure of a departed history also removes the stored pages of a returned customer's snapshot.
+        if (repository.readHeader(digest).needsSnapshot()) {
+            getFollower(digest).requestRepair(digest);
+        }
         cleaning.forgetErasedKeys();
     }
 

@@ -149,6 +149,8 @@ final class InventoryResponder {
         long remainingBytes = context.settings().chunkBytes() / CHUNKS_PER_REPLY_DIVISOR;
         Set<Digest> movedDigests =
                 decodeDigests(query.message().getInventoryQuery().getMovedDigestsList());
+        boolean hasBackupAgent =
+                !localShard.getJurisdiction().listActiveBackups().isEmpty();
         for (RecordStore.IndexEntry entry : page) {
             CustomerHeader header = customers.getHeader(entry.digest());
             Location location =
@@ -157,7 +159,7 @@ final class InventoryResponder {
                     && header.getPlacement().getAttempt() > 0
                     && movedDigests.contains(entry.digest());
             if (location != null && (isAlwaysListed(header) || hasForgottenMove)) {
-                CustomerSummary summary = summarize(entry.digest(), header, location, requester)
+                CustomerSummary summary = summarize(entry.digest(), header, location, requester, hasBackupAgent)
                         .setLocationNodeId(border.findReplica(location.jurisdiction(), entry.digest()))
                         .setReconciling(query.partition().isReconciling())
                         .build();
@@ -225,7 +227,7 @@ final class InventoryResponder {
     }
 
     static CustomerSummary.Builder summarize(
-            Digest digest, CustomerHeader header, Location location, String requester) {
+            Digest digest, CustomerHeader header, Location location, String requester, boolean hasBackupAgent) {
         Placement placement = header.getPlacement();
         CustomerSummary.Builder summary = CustomerSummary.newBuilder()
                 .setDigestHigh(digest.high())
@@ -261,6 +263,7 @@ final class InventoryResponder {
                     .setInbound(move.getInbound())
                     .setReconciled(move.getIncarnation() > 0 || move.getGrantsClaim())
                     .setGrantsClaim(move.getGrantsClaim())
+                    .setMayHaveBackup(hasBackupAgent && !move.getGrantsClaim() && Moves.mayAwaitDestinationBackup(move))
                     .setArrivalAttempt(move.getArrivalAttempt())
                     .setToRequester(move.getDestinationJurisdiction().equals(requester)));
         }

@@ -375,7 +375,8 @@ final class Reconciliation {
         if (location == null || header.getPlacement().getErased()) {
             return false;
         }
-        CustomerSummary.Builder summary = InventoryResponder.summarize(digest, header, location, jurisdiction);
+        CustomerSummary.Builder summary =
+                InventoryResponder.summarize(digest, header, location, jurisdiction, /* hasBackupAgent= */ false);
         return new ForeignRecord(jurisdiction, location, summary.build()).provesCreation();
     }
 

@@ -51,7 +51,9 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
         if (wasErased) {
             Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
         }
-        if (Quarantine.isDuplicate(resolved) || (resolved.getArrivalAttempt() > knownAttempt && !provesDeparture())) {
+        if (Quarantine.isDuplicate(resolved)
+                || (resolved.getArrivalAttempt() > knownAttempt && !provesDeparture())
+                || precedesForeignBackup()) {
             Quarantine.removeReason(resolved, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
             Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
         }
@@ -75,6 +77,14 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
         Move purge = Moves.find(header.getPlacement(), attempt);
         return header.getGeneration() < attempt
                 && (header.getPlacement().getAttempt() < attempt || (purge != null && Moves.isUndecided(purge)));
+    }
+
+    /** Returns whether the records precede a move to this jurisdiction whose source may still have the later stay in its backup. */
+    private boolean precedesForeignBackup() {
+        int knownAttempt = Math.max(header.getPlacement().getAttempt(), header.getGeneration());
+        return records.stream()
+                .flatMap(record -> record.listDepartures().stream())
+                .anyMatch(move -> move.getToRequester() && move.getMayHaveBackup() && move.getAttempt() > knownAttempt);
     }
 
     /** An abort that a recovery has decided proves nothing about the lost history. */

@@ -117,7 +117,8 @@ final class QuarantineCommands {
                 "it had left this jurisdiction, and its destination has lost it; an operator must run"
                         + " 'customer release' and move it again, or 'customer erase'";
             case QUARANTINE_REASON_UNPROVEN_COPY ->
-                "the restored records may be those of an earlier customer with this id, or precede a purge or an erasure;"
+                "the restored records may be those of an earlier customer with this id, or precede a purge, an erasure"
+                        + " or a stay abroad, which 'backup export --departed' reads there;"
                         + " an operator must run 'customer release', 'customer restore' or 'customer erase'";
             case QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
                 "this or another customer with its id was erased, so the id is never served again; an operator must run"

@@ -13,11 +13,13 @@ import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.PrepareRestore;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The agent of a move's source keeps the customer until a later backup has it, and no longer. */
 class DepartedHistoryTest {
     private static final int OBSERVATION_MILLIS = 15_000;
+
+    /** Their snapshot needs several pages of the feed. */
+    private static final int LARGE_RECORD_COUNT = 24;
+
+    private static final int LARGE_VALUE_BYTES = 60_000;
 
     @Test
     void erasesHistoryOnlyAfterDestinationHasSnapshot() {
@@ -90,6 +97,29 @@ class DepartedHistoryTest {
                             script, RestoreRecords.newBuilder().setAcceptsLostKeys(true)));
             requireFinishedMove(backups, attempt);
             script.waitForMoveReport(US, RegionRecoveryTest.startErasure(script, US), MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    void keepsLaterStayWhileDestinationHasOnlySeedOfEarlierStay() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            long time = backups.waitForRestorePoint(EU);
+            backups.getAgent(EU).stop(false);
+            moveCustomer(backups, EU, US);
+            script.write(US, "key", "later stay");
+            backups.waitForRestorePoint(US);
+            int returnAttempt = moveCustomer(backups, US, EU);
+
+            backups.restoreJurisdiction(EU, time);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(containsValue(backups.getAgent(US), "later stay")).isTrue();
+            assertThat(script.getMove(US, returnAttempt).getWaitingForList()).contains("backup in eu");
+            QuarantineSteps.releaseCustomer(script, EU, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
+            script.waitForMoveReport(US, returnAttempt, MoveState.MOVE_STATE_DONE);
+            assertThat(containsValue(backups.getAgent(US), "later stay")).isFalse();
+            assertThat(listValues(readNewest(script, backups.getAgent(EU)))).containsExactly("old");
         });
     }
 
@@ -182,6 +212,41 @@ class DepartedHistoryTest {
             }
             assertThat(containsValue(agent, "earlier stay")).isFalse();
             assertThat(listValues(readNewest(script, agent))).containsExactly("later stay");
+        });
+    }
+
+    @Test
+    void repeatsSnapshotOfReturnWhoseFirstPageIsErasedWithEarlierStay() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            // The nodes answer the polls of an unknown disk with no requests.
+            agent.pollEditor = poll -> {
+                Request.Builder edited = poll.toBuilder();
+                edited.getExchangeErasuresBuilder().getDiskBuilder().setDiskId(1);
+                return edited.build();
+            };
+            int attempt = moveCustomer(backups, EU, US);
+            for (int index = 0; index < LARGE_RECORD_COUNT; index++) {
+                script.write(US, "large " + index, "v".repeat(LARGE_VALUE_BYTES));
+            }
+            agent.stop(false);
+            int returnAttempt = moveCustomer(backups, US, EU);
+            agent.holdsPagesWithEvents = true;
+            agent.start();
+            script.waitUntil(() -> !agent.heldPages.isEmpty());
+            agent.heldPages.removeFirst().run();
+            script.waitUntil(() -> !agent.heldPages.isEmpty());
+
+            agent.pollEditor = UnaryOperator.identity();
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+            agent.holdsPagesWithEvents = false;
+            agent.heldPages.forEach(Runnable::run);
+
+            assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU))
+                            .size())
+                    .isEqualTo(LARGE_RECORD_COUNT + 1);
+            script.waitForMoveReport(US, returnAttempt, MoveState.MOVE_STATE_DONE);
         });
     }
 

@@ -35,6 +35,9 @@ final class QuarantineChecker {
     /** The script gives a recovery the receipt of a purge that the restored disks precede. */
     boolean hasLostPurge;
 
+    /** An agent abroad can have a later stay than the restored records. */
+    boolean hasBackupAgents;
+
     QuarantineChecker(Environment environment) {
         this.environment = environment;
     }
@@ -70,7 +73,7 @@ final class QuarantineChecker {
         states.put(key, new State(header, hasSameReason ? state.sinceMillis() : environment.events.getNowMillis()));
         for (QuarantineReason reason : placement.getQuarantineReasonsList()) {
             require(
-                    isPossible(reason, key),
+                    isPossible(reason, key, header),
                     Invariant.QUARANTINE,
                     () -> machine + " has a needless " + reason + " for " + digest + " after losses "
                             + Arrays.toString(lossCounts));
@@ -112,7 +115,7 @@ final class QuarantineChecker {
      * After one loss, the intact jurisdictions prove every case. Records can be outside the history that the others know only if
      * an earlier recovery of their own jurisdiction has discarded them. An erasure whose commit no disk shows is unproven too.
      */
-    private boolean isPossible(QuarantineReason reason, Key key) {
+    private boolean isPossible(QuarantineReason reason, Key key, CustomerHeader header) {
         int jurisdiction = key.jurisdiction();
         return switch (reason) {
             case QUARANTINE_REASON_UNDONE_MOVE, QUARANTINE_REASON_AMBIGUOUS_ERASURE ->
@@ -120,6 +123,9 @@ final class QuarantineChecker {
             case QUARANTINE_REASON_UNPROVEN_COPY ->
                 lossCounts[jurisdiction] > 0
                         && (hasLostPurge
+                                || (hasBackupAgents
+                                        && header.getPlacement().getArrivalAttempt()
+                                                > Moves.getArrivalGeneration(header))
                                 || orderedErasures.contains(key.digest())
                                 || Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;

@@ -88,6 +88,7 @@ final class SimulatedBackupAgent {
                         random.nextLong(), environment.events::scheduleNanos, cluster.scenario.diskSettings()),
                 cluster.scenario.topology());
         cluster.monitor.residency.addBackupDevice(device);
+        cluster.monitor.quarantine.hasBackupAgents = true;
     }
 
     static Topology.Backup createBackup(Topology.Jurisdiction map, long retentionSeconds) {
