@@ -150,13 +150,22 @@ class LostMovesIT {
         assertThat(steps.runCommand(exportCommand)).contains(SECRET);
         assertThat(steps.runCommand("backup export eu:held --region=eu-1 --departed"))
                 .contains("amended");
-        assertThat(steps.tryCommand("backup export eu:held --region=eu-1").stdout())
-                .isEmpty();
+        assertThat(steps.tryCommand("backup export eu:held --region=eu-1").stderr())
+                .contains("us-backup-0 does not answer");
+        assertThat(isInSourceBackup("amended")).isTrue();
         CLUSTER.runLocal("restart", "us-backup-0");
         ClusterExtension.waitUntil(
                 "the end of the move",
                 () -> europe.sendRequest("GET", movePath).getField("state").equals("done"));
         assertThat(steps.tryCommand(exportCommand).stdout()).isEmpty();
+        assertThat(isInSourceBackup("amended")).isFalse();
         assertThat(steps.runCommand("customer hold list eu:held")).contains("case-18");
+    }
+
+    private static boolean isInSourceBackup(String text) {
+        String directory = CLUSTER.readStatus().at("/backups/0/directory").asText();
+        return CommandResult.runCommand(List.of("grep", "-rqF", text, directory))
+                        .exitCode()
+                == 0;
     }
 }

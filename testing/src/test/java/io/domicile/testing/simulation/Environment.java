@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.FeatureSet;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.io.PrintStream;
 import java.util.Map;
@@ -20,8 +21,11 @@ final class Environment {
         FRAMES
     }
 
-    /** Each seed from here on draws all features at once, with values and deadlines near their limits. */
+    /** Each of the million seeds from here on draws all features at once, with values and deadlines near their limits. */
     static final long FIRST_COMBINED_SEED = 1_000_001;
+
+    /** From here on, the seeds are like the first ones, in a cluster that has not run {@code upgrade finalize}. */
+    static final long FIRST_UNFINALIZED_SEED = 2_000_001;
 
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -44,7 +48,11 @@ final class Environment {
     }
 
     boolean combinesFeatures() {
-        return seed >= FIRST_COMBINED_SEED;
+        return seed >= FIRST_COMBINED_SEED && seed < FIRST_UNFINALIZED_SEED;
+    }
+
+    int getFeatureLevel() {
+        return FeatureSet.HIGHEST.level() - (seed >= FIRST_UNFINALIZED_SEED ? 1 : 0);
     }
 
     /** Returns whether this run has a feature that the share {@code probability} of the other than combined seeds has. */

@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -280,7 +281,10 @@ final class LivenessChecker {
             boolean awaitsBackup = tracker.awaitsOperator()
                     && !cluster.maps.getMap(0).backups().isEmpty();
             for (TrackedMove move : tracker.getMoves()) {
-                if (!TrackedMove.isFinished(move.state) && !awaitsBackup) {
+                if (!TrackedMove.isFinished(move.state)
+                        && !(awaitsBackup
+                                && move.state == MoveState.MOVE_STATE_ERASING
+                                && move.destination != TrackedMove.NOWHERE)) {
                     return move + " is not finished";
                 }
             }
@@ -290,7 +294,9 @@ final class LivenessChecker {
                         && (header.getWork().hasIntent() || header.getWork().getOpenDecisionCount() > 0)) {
                     return customer + " has an unfinished transaction in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
-                if (header != null && header.getHasUnfinishedMoves() && !awaitsBackup) {
+                if (header != null
+                        && header.getHasUnfinishedMoves()
+                        && !(awaitsBackup && tracker.mayAwaitBackupAbroad(jurisdiction))) {
                     return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
             }

@@ -109,6 +109,13 @@ final class PlacementTracker {
                         || (Customers.isResident(placement) && Quarantine.isQuarantined(placement)));
     }
 
+    /** Returns whether a move from {@code jurisdiction} is in the state in which its agents may keep the customer's history. */
+    boolean mayAwaitBackupAbroad(int jurisdiction) {
+        CustomerHeader header = getLatestHeader(jurisdiction);
+        return header != null
+                && header.getPlacement().getMovesList().stream().anyMatch(Moves::mayAwaitDestinationBackup);
+    }
+
     Collection<TrackedMove> getMoves() {
         return movesByAttempt.values();
     }

@@ -107,11 +107,15 @@ final class ResidencyChecker implements PlacementTracker.MoveListener {
     String findForbiddenCopy() {
         for (Customer customer : customers) {
             PlacementTracker tracker = trackers.get(customer.index());
-            for (Device device : tracker.awaitsOperator() ? devices : listAllDevices()) {
-                if (holdsForbiddenCopy(
-                        device,
-                        customer,
-                        tracker.hasLostHistory() ? tracker.getHomeMask() : tracker.getAllowedMask())) {
+            for (Device device : listAllDevices()) {
+                boolean mayKeepHistory = backupDevices.contains(device)
+                        && tracker.awaitsOperator()
+                        && tracker.mayAwaitBackupAbroad(device.machine.jurisdiction);
+                if (!mayKeepHistory
+                        && holdsForbiddenCopy(
+                                device,
+                                customer,
+                                tracker.hasLostHistory() ? tracker.getHomeMask() : tracker.getAllowedMask())) {
                     return device + " holds in " + device.listFilesWithMarker(customer) + " a marker of "
                             + describeCustomer(customer);
                 }

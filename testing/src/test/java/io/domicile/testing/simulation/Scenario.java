@@ -98,7 +98,9 @@ record Scenario(
                 drawElement(random, List.of(0.0, 0.0, 0.1)));
         return new Scenario(
                 BackupPhases.drawBackups(
-                        FeedConsumer.enableFeeds(drawTopology(random), feedRetentionSeconds), environment),
+                        FeedConsumer.enableFeeds(
+                                drawTopology(random, environment.getFeatureLevel()), feedRetentionSeconds),
+                        environment),
                 shardSettings,
                 storeSettings,
                 new SimulatedDisk.Settings(SimulatedDisk.Settings.DEFAULT.sectorBytes(), 50_000, maxTaskNanos),
@@ -130,7 +132,7 @@ record Scenario(
         return faults;
     }
 
-    private static Topology drawTopology(RandomGenerator random) {
+    private static Topology drawTopology(RandomGenerator random, int featureLevel) {
         int shardCount = drawChance(random, 0.15) ? 2 : 1;
         double secondNodeProbability = drawChance(random, 0.2) ? 0.4 : 0;
         int partitionsPerShard = secondNodeProbability > 0 || drawChance(random, 0.3) ? 2 : 1;
@@ -148,7 +150,7 @@ record Scenario(
                 regions.add(new Topology.Region(region, nodes));
             }
             jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions)
-                    .withFeatures(FeatureState.createActive(FeatureSet.HIGHEST)));
+                    .withFeatures(FeatureState.createActive(new FeatureSet(featureLevel, List.of()))));
         }
         return new Topology("simulation", shardCount * partitionsPerShard, shardCount, jurisdictions, List.of());
     }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
     private static final int SEED_COUNT = 300;
     private static final int COMBINED_SEED_COUNT = 60;
+    private static final int UNFINALIZED_SEED_COUNT = 40;
     private static final PrintStream DISCARDED_OUTPUT = new PrintStream(OutputStream.nullOutputStream());
 
     @Test
@@ -24,6 +25,11 @@ class SimulationTest {
     @Test
     void passesSeedsWithAllFeatures() {
         assertSeedsPass(Environment.FIRST_COMBINED_SEED, COMBINED_SEED_COUNT);
+    }
+
+    @Test
+    void passesSeedsBeforeTheUpgradeIsFinalized() {
+        assertSeedsPass(Environment.FIRST_UNFINALIZED_SEED, UNFINALIZED_SEED_COUNT);
     }
 
     private static void assertSeedsPass(long firstSeed, int seedCount) {
