@@ -307,7 +307,7 @@ public final class Heartbeats {
             reply.setSearch(incarnations.getSearch());
         }
         shedder.writeDelays(reply);
-        if (from.acceptFrame(frame)) {
+        if (from.getRegion() == localShard.getRegion() && from.acceptFrame(frame)) {
             reply.setKnowsOtherDisk(from.getDiskRecord().hasSupersededDisks());
         }
         if (from.acceptFrame(frame)

@@ -162,7 +162,7 @@ class LostMovesIT {
         assertThat(steps.runCommand("customer hold list eu:held")).contains("case-18");
     }
 
-    private static boolean isInSourceBackup(String text) {
+    private static boolean isInSourceBackup(String text) throws IOException {
         String directory = CLUSTER.readStatus().at("/backups/0/directory").asText();
         return CommandResult.runCommand(List.of("grep", "-rqF", text, directory))
                         .exitCode()
