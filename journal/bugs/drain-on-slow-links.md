@@ -62,3 +62,7 @@ After unrelated changes, the test failed again at single loads. Traces showed th
 
 With only the first two, 19 of the 20 loads from 58 to 77% passed. With all three, all 20 did, and 137 of 140 handovers succeeded at the first attempt.
 A first version of the second fix never shortened any postponement, which delayed the election after a leader's withdrawal.
+
+## A field of three bytes
+
+The answer of a bootstrap's witness, in every heartbeat reply, made the test fail again. It is now sent only within a region, where it is read, and all seven loads pass.

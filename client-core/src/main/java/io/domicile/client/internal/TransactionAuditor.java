@@ -1,7 +1,6 @@
 package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerListEntry;
 import io.domicile.protocol.wire.FailureCode;
@@ -27,6 +26,9 @@ import java.util.stream.Stream;
  * counterparts in a link, and they must have the same link. Its stages run on any thread.
  */
 public final class TransactionAuditor {
+    /** One batch of a listing, so that each is a short step of the shard. Each customer then takes a request anyway. */
+    private static final int PAGE_CUSTOMER_COUNT = 100;
+
     /** Each customer can have 512 links in flight, which must stay below the client's limit of requests. */
     private static final int CUSTOMERS_PER_BATCH = 128;
 
@@ -113,7 +115,7 @@ public final class TransactionAuditor {
         ListCustomers command = ListCustomers.newBuilder()
                 .setLastDigestHigh(last.high())
                 .setLastDigestLow(last.low())
-                .setLimit(Limits.MAX_HTTP_LISTED_CUSTOMERS)
+                .setLimit(PAGE_CUSTOMER_COUNT)
                 .setOmitsIds(true)
                 .setDepartedAfterTime(startTime)
                 .build();
