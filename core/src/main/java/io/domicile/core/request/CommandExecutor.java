@@ -34,11 +34,13 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a request at the customer's accepting home. A read sees applied state. */
 public final class CommandExecutor {
@@ -98,6 +100,10 @@ public final class CommandExecutor {
         controls = new ControlExecutor(localShard, counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);
         audits = new AuditExecutor(store, incarnations, locator::fetchLinks);
+    }
+
+    Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
+        return controls.checkClientStep(customer, control);
     }
 
     void prefetchBatch(List<RequestView> batch) {

@@ -410,7 +410,7 @@ public final class RequestHandler {
                 Response.Builder refusal = role == Role.NODE ? null : ClientTimes.checkTime(customer, request);
                 counters.count(Counter.CLIENT_TIMES_REFUSED, refusal == null ? 0 : 1);
                 if (refusal == null && role != Role.NODE && request.hasTransactionControl()) {
-                    refusal = ControlExecutor.checkClientStep(
+                    refusal = executor.checkClientStep(
                             customer, request.toMessage().getTransactionControl());
                 }
                 if (refusal == null) {

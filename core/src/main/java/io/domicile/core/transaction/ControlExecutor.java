@@ -88,8 +88,19 @@ public final class ControlExecutor {
                 : !control.hasAwaitRelease() && work.getOpenDecisionCount() > 0;
     }
 
-    /** Returns the refusal of a step from a caller other than a node, or null. Its inquiries could use up the log's reserve. */
-    public static Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
+    /**
+     * Returns the refusal of a step from a caller other than a node, or null. Its inquiries could use up the log's reserve. Its
+     * commit can rest on a decision that a recovery has lost, so only a node's inquiry commits an intent from before that.
+     */
+    public Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
+        Resolve resolve = control.getResolve();
+        if (resolve.getDecisionTime() != 0
+                && links.isFromEarlierIncarnation(resolve.getId().getIncarnation())) {
+            return Response.newBuilder()
+                    .setFailure(Requests.createFailure(
+                            FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                            "a recovery has interrupted the transaction, so a node resolves its intent"));
+        }
         return control.hasInquire() && !customer.admitsErasure() ? createLogRefusal() : null;
     }
 

@@ -181,6 +181,32 @@ class TransactionRecoveryTest {
         });
     }
 
+    /** The client receives the decision, and sends its resolve, only after the search has ended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsIntentOfPausedClientOnlyIfDecisionSurvives(boolean losesDecision) {
+        runWithTwoHomes(transfers -> {
+            FaultScript script = transfers.script;
+            transfers.setAgentsPaused(true);
+            if (losesDecision) {
+                cutSurvivorFrom(script, PAYEE_HOME);
+            }
+            CompletableFuture<?> outcome = transfers.payUntil(TransferScript.DECIDE, "");
+            Machine client = script.cluster.listClients(EU).getLast().machine;
+            transfers.releaseSteps();
+            script.runForMillis(1);
+            client.pause();
+            recoverFromSurvivor(script);
+            assertThat(outcome).isNotDone();
+
+            client.resume();
+            script.runForMillis(5_000);
+            transfers.setAgentsPaused(false);
+
+            transfers.assertPaid(losesDecision ? 5 : 15);
+        });
+    }
+
     @Test
     void refusesDecideWhosePrepareIsLost() {
         runWithTwoHomes(transfers -> {
