@@ -24,4 +24,4 @@ A copy can make a file sparse. The only existing files that reach `reserveFile` 
 those, which allocates them. `SegmentStoreFileTest.openAllocatesSpareThatCopyHasMadeSparse` shows that.
 
 A log segment can stay sparse. A write into its hole on a full volume fails before the sync, so the node stops without having
-acknowledged it. That follows from the code, and was not run.
+acknowledged it. `SparseLogTest` shows that an open leaves the holes. The stop follows from the code, and was not run.

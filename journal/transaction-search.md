@@ -30,5 +30,6 @@ was not measured. An interrupted command leaves the jurisdiction refused until i
 
 - A node of 0.4.0 ignores the mark, and a command of 0.4.0 sets none.
 - The search starts by the age of the disks. A customer who is rolled back further, because of damage or to the copy of an earlier stay, can lack older parts.
-- A client that was paused during the whole recovery can commit an intent whose decision is lost, if its resolve arrives after the search has read that customer and before a node's inquiry.
 - A party abroad is listed, and not quarantined.
+
+`SearchCoverageTest` shows the last two, with the rollback caused by damage.

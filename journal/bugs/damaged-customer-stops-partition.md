@@ -18,6 +18,6 @@ copy. So a log's base also lists where earlier terms ended, for a [bounded numbe
 
 `accepts_writes` no longer counts a replica that must finish a merge first.
 
-**Test.** `DamagedPartitionTest`.
+**Test.** `DamagedPartitionTest`. The known issues later still said that the partition stays unavailable. A second script for that got its write accepted.
 
 **Cost.** A new field in the log's bases, in list replies and in a group's status. Writes still fail for the first 4 s.

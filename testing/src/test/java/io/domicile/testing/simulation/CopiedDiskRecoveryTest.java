@@ -5,10 +5,13 @@ import static io.domicile.testing.simulation.RegionRecoveryTest.startErasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The original of a copy has the same disk id, and still holds the records. */
 class CopiedDiskRecoveryTest {
@@ -62,6 +65,28 @@ class CopiedDiskRecoveryTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A copy is recognized only by another location of its files",
+            withExceptions = KnownBugException.class)
+    void erasureWaitsForOriginalOfCopyAtSameLocation() {
+        checkErasureAfterCopy(1, true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A block-level copy starts as its trusted original",
+            withExceptions = KnownBugException.class)
+    void erasureWaitsForOriginalOfCopyThatStartsTrusted() {
+        checkErasureAfterCopy(2, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Release 0.4.0 stores no location", withExceptions = KnownBugException.class)
+    void erasureWaitsForOriginalFromPreviousRelease() {
+        checkErasureAfterCopy(0, true);
+    }
+
     /** The cases are an upgrade, a rename of the directory, and a copy that has replaced its original. */
     @ParameterizedTest
     @CsvSource({"0,true", "1,false", "2,true"})
@@ -72,6 +97,21 @@ class CopiedDiskRecoveryTest {
             restartAtLocation(script, node, 2, isUntrusted);
 
             script.waitForMoveReport(EU, startErasure(script, EU), MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    /** The copy has location 1. */
+    private static void checkErasureAfterCopy(long originalLocationId, boolean isUntrusted) {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 2);
+            restartAtLocation(script, node, originalLocationId, false);
+            restartAtLocation(script, node, 1, isUntrusted);
+
+            int attempt = startErasure(script, EU);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            MoveState state = script.getMove(EU, attempt).getState();
+            KnownBugException.checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_ERASING));
         });
     }
 

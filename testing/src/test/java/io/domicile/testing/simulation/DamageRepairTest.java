@@ -352,6 +352,18 @@ class DamageRepairTest {
 
     @Test
     void restoreNeedsConsentToDropOldestSmallResults() {
+        restoreManySmallResults();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore keeps 8 MiB of results", withExceptions = KnownBugException.class)
+    void restoreKeepsKeysOfOldestSmallResults() {
+        KnownBugException.throwIf(restoreManySmallResults(), "the repeat of the oldest write has taken effect again");
+    }
+
+    /** Returns whether the repeat of the oldest write takes effect again. */
+    private static boolean restoreManySmallResults() {
+        boolean[] isRepeated = {false};
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             script.write(EU, "read", "x".repeat(850));
             List<Request> writes = IntStream.range(0, 10_000)
@@ -389,7 +401,9 @@ class DamageRepairTest {
 
             assertThat(newestVersion).isGreaterThan(oldestVersion);
             assertThat(sendWrite.applyAsLong(writes.getLast())).isEqualTo(newestVersion);
+            isRepeated[0] = sendWrite.applyAsLong(writes.getFirst()) > newestVersion;
         });
+        return isRepeated[0];
     }
 
     /** The export has only "large", and may or may not include the write of a record that it lacks. */
@@ -601,7 +615,7 @@ class DamageRepairTest {
                                 .getOperations(0)));
     }
 
-    private static void markDamagedEverywhere(FaultScript script) {
+    static void markDamagedEverywhere(FaultScript script) {
         script.runForMillis(500);
         for (SimulatedNode node : script.cluster.listNodes(EU)) {
             SimulatedShard shard = node.findShard(0);

@@ -3,8 +3,14 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionId;
+import io.domicile.testing.KnownBugException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
@@ -26,6 +32,41 @@ class DamagedDeciderTest {
             assertThat(read.getFailure().getDetail()).isEmpty();
             assertThat(read.getTransaction().getResults(0).getValue().toStringUtf8())
                     .isEqualTo("90");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the decider's record tells a commit from an abort",
+            withExceptions = KnownBugException.class)
+    void releasesOtherPartIfDecisionIsUnreadableOnEveryReplica() {
+        TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
+            FaultScript script = transfers.script;
+            transfers.setAgentsPaused(true);
+            transfers.payUntil(TransferScript.RESOLVE, "payment");
+            transfers.coordinator.kill();
+            script.write(EU, "large", "starts a checkpoint ".repeat(200));
+            script.runForMillis(3_000);
+            TransactionId id =
+                    transfers.getHeader(transfers.payer).getWork().getIntent().getTransactionId();
+            // The key of the decision has the transaction's nonce.
+            String nonceBytes = new String(
+                    ByteBuffer.allocate(Long.BYTES).putLong(id.getNonce()).array(), StandardCharsets.ISO_8859_1);
+            for (SimulatedNode node : script.cluster.listNodes(EU)) {
+                node.holdDown(true);
+                node.getDevice().corruptText(nonceBytes);
+                node.release();
+                script.waitUntilSettled();
+            }
+            transfers.setAgentsPaused(false);
+            script.runForMillis(30_000);
+
+            Response read = ExpirySteps.sendRequest(
+                    script, TransferScript.createRead(transfers.payer).build());
+
+            KnownBugException.throwIf(
+                    read.hasFailure() && read.getFailure().getCode() != FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                    "the payer is neither served nor quarantined: " + read);
         });
     }
 }

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.host.ShardSettings;
@@ -15,12 +16,14 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains the first node of a region onto a second one. */
 class DrainTest {
@@ -67,6 +70,22 @@ class DrainTest {
 
             script.waitUntil(() -> isUnlisted(script, successor));
             assertThat(script.read(EU, "key")).isEqualTo("old");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The balancer keeps a dead target in the map", withExceptions = KnownBugException.class)
+    void dropsReplicaMoveWhoseTargetIsDead() {
+        FaultScript.run(script -> {
+            startDrain(script, 2);
+            script.waitUntil(() -> script.cluster.listNodes(EU).size() > Topology.REGION_COUNT);
+            SimulatedNode target = script.cluster.listNodes(EU).getLast();
+            script.waitUntil(() -> !isUnlisted(script, target));
+            target.holdDown(/* losesPower= */ false);
+
+            script.runForMillis(BalancerSettings.DEFAULT.deadNodeDelayMillis() + 30_000);
+
+            KnownBugException.throwIf(!isUnlisted(script, target), "the map lists replicas of the dead target");
         });
     }
 

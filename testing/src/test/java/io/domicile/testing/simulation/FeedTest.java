@@ -247,7 +247,7 @@ class FeedTest {
         });
     }
 
-    private static <T> T awaitResult(FaultScript script, CompletableFuture<T> result) {
+    static <T> T awaitResult(FaultScript script, CompletableFuture<T> result) {
         script.waitUntil(result::isDone);
         return result.join();
     }

@@ -20,12 +20,20 @@ final class HeapSearch {
 
     /** Returns the names of the fields that lead from {@code root} to an instance of {@code type}. */
     static Optional<String> findPath(Object root, Class<?> type) {
+        return findReference(root, type).map(Reference::path);
+    }
+
+    static <T> Optional<T> findInstance(Object root, Class<T> type) {
+        return findReference(root, type).map(Reference::target).map(type::cast);
+    }
+
+    private static Optional<Reference> findReference(Object root, Class<?> type) {
         Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
         ArrayDeque<Reference> queue = new ArrayDeque<>(List.of(new Reference(root, "root")));
         while (!queue.isEmpty()) {
             Reference reference = queue.remove();
             if (type.isInstance(reference.target)) {
-                return Optional.of(reference.path);
+                return Optional.of(reference);
             }
             visitChildren(reference.target, (name, child) -> {
                 if (child != null && visited.add(child)) {

@@ -14,11 +14,15 @@ import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery enforces the legal holds and purges of the lost history. */
 class HoldAndPurgeRecoveryTest {
@@ -51,14 +55,47 @@ class HoldAndPurgeRecoveryTest {
     @Test
     void lostArrivalKeepsHoldWithoutAuditLogs() {
         FaultScript.run(script -> {
-            putHold(script, "first");
-            Backup backup = takeBackups(script).get(US);
-            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
-
-            recoverBackups(script, backup);
+            loseArrivalUnderHold(script);
 
             assertThat(listHoldNames(script, US)).containsExactly("recovered");
             assertThat(tryErase(script, US)).isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a resident's holds can be removed", withExceptions = KnownBugException.class)
+    void erasesLostCustomerAfterRemovalOfHoldWithoutRestore() {
+        FaultScript.run(script -> {
+            loseArrivalUnderHold(script);
+            LegalHold.Builder hold =
+                    LegalHold.newBuilder().setName(listHoldNames(script, US).getFirst());
+
+            Response removal =
+                    sendRequest(script, US, script.customer.createRequest().setRemoveHold(hold));
+
+            KnownBugException.checkPromise(() -> assertThat(removal).matches(Response::hasPlacement));
+            ForgottenMoveRecoveryTest.checkErasureFinishes(script, US);
+        });
+    }
+
+    /** The edit makes a source report no hold of a departed customer, as after a move by release 0.4.0. */
+    @Test
+    @ExpectedToFail(value = "Release 0.4.0 forgets a hold at the cutover", withExceptions = KnownBugException.class)
+    void lostArrivalFromPreviousReleaseKeepsHold(@TempDir Path workDirectory) throws Throwable {
+        PlantedBug.Edit edit = new PlantedBug.Edit(
+                "core.recovery.InventoryResponder", "if (placement.getHasHolds() &&", "if (false &&");
+
+        MutatedProduct.loadTestMethod(getClass(), "eraseLostArrivalUnderHold", workDirectory, edit)
+                .call();
+    }
+
+    private void eraseLostArrivalUnderHold() {
+        FaultScript.run(script -> {
+            loseArrivalUnderHold(script);
+
+            Response erasure = sendRequest(script, US, TransferScript.createMove(script.customer, ""));
+
+            KnownBugException.throwIf(erasure.hasMove(), "the erasure has started");
         });
     }
 
@@ -106,6 +143,13 @@ class HoldAndPurgeRecoveryTest {
             assertThat(operator.listQuarantined(QUARANTINE_REASON_UNPROVEN_COPY))
                     .hasSize(precedesPurge ? 1 : 0);
         });
+    }
+
+    private static void loseArrivalUnderHold(FaultScript script) {
+        putHold(script, "first");
+        Backup backup = takeBackups(script).get(US);
+        script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+        recoverBackups(script, backup);
     }
 
     private static void putHold(FaultScript script, String name) {

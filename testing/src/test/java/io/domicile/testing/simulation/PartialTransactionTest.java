@@ -184,7 +184,7 @@ class PartialTransactionTest {
         assertThat(transfers.call(EU, customer, rehome)).matches(Response::hasPlacement);
     }
 
-    private static Request.Builder createRestore(Customer customer, long balance) {
+    static Request.Builder createRestore(Customer customer, long balance) {
         StoredRecord record = StoredRecord.newBuilder()
                 .setKey(TransferScript.createRead(customer)
                         .getTransaction()

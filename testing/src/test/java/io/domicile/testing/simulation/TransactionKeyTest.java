@@ -301,6 +301,41 @@ class TransactionKeyTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "No resident has the marker, and the hints differ",
+            withExceptions = KnownBugException.class)
+    void gatewayReplaysPaymentAfterPartiesHaveLeftForDifferentJurisdictions() {
+        TransferScript.run(transfers -> {
+            transfers.coordinator.isGateway = true;
+            assertThat(transfers.pay(10, "pay-1").failure()).isNull();
+            moveAbroad(transfers, transfers.payer);
+            moveCustomer(transfers, transfers.payee, FaultScript.BR);
+
+            Failure failure = transfers.pay(10, "pay-1").failure();
+
+            KnownBugException.throwIf(
+                    failure != null && failure.getHintJurisdiction().isEmpty(), "the repeat fails with " + failure);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A client of release 0.4.0 sends the key only with the first part",
+            withExceptions = KnownBugException.class)
+    void reorderedRepeatFromPreviousReleasePaysOnce() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
+            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+            transfers.coordinator.omitsMarkers = true;
+
+            transfers.transact("pay-1", parts.reversed());
+
+            long balance = transfers.readBalance(transfers.payee);
+            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(10));
+        });
+    }
+
     private static void commitWithoutMarkers(TransferScript transfers, List<Request.Builder> parts) {
         transfers.coordinator.omitsMarkers = true;
         assertThat(transfers.transact("pay-1", parts).failure()).isNull();

@@ -271,7 +271,7 @@ class TransactionSearchTest {
         script.waitUntilSettled();
     }
 
-    private static void skipTime(FaultScript script, Duration duration) {
+    static void skipTime(FaultScript script, Duration duration) {
         script.cluster.machines.forEach(machine -> machine.clock.skipTime(duration.toMillis()));
         script.cluster.network.timeSkipCount++;
         script.runForMillis(2_000);

@@ -61,6 +61,22 @@ class TwoClocksTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Deadlines follow the median of three clocks", withExceptions = KnownBugException.class)
+    void twoFastClocksExpireNoRecordEarly() {
+        FaultScript.run(script -> {
+            ExpirySteps.putRecord(script, "token", "value", 100);
+
+            List.of(1, 2)
+                    .forEach(region -> script.getNode(EU, region).machine.clock.stepWallClock(120_000));
+            script.runForMillis(10_000);
+
+            Response scan = ExpirySteps.sendRequest(script, ExpirySteps.createScan(script, "token"));
+            KnownBugException.throwIf(
+                    scan.hasScan() && scan.getScan().getRecordsCount() == 0, "the record has expired");
+        });
+    }
+
+    @Test
     void congestedLinkBesideSlowClockShortensNoTimeToLive() {
         FaultScript.run(script -> {
             Machine leader = script.getNode(EU, 0).machine;

@@ -1,0 +1,125 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.FeedCollector;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.FeedCursor;
+import io.domicile.protocol.wire.Request;
+import io.domicile.testing.KnownBugException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** States that a reader of the feed can have, and that the store never had. */
+class FeedConsistencyTest {
+    /** The reader stores the events of a page, crashes before it stores the cursor, and resumes after the repair. */
+    @Test
+    @ExpectedToFail(value = "Only the cursor lists a postponed snapshot", withExceptions = KnownBugException.class)
+    void completesPostponedSnapshotForReaderThatRepeatsItsPage() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, false);
+            script.runForMillis(2_000);
+            script.write(EU, "key", "new");
+            Runnable repair = FeedTest.damageAllReplicas(script);
+            script.runForMillis(2_000);
+            List<ChangeEvent> events = new ArrayList<>(readPage(script, cursor).events());
+            assertThat(events).isNotEmpty();
+            repair.run();
+            script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
+
+            events.addAll(readEvents(script, cursor));
+
+            KnownBugException.throwIf(
+                    events.stream().anyMatch(ChangeEvent::getFirst)
+                            && events.stream().noneMatch(ChangeEvent::getLast),
+                    "a snapshot has emptied the reader's copy, and has no last page");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore commits each customer separately", withExceptions = KnownBugException.class)
+    void cutHasRestoreOfBothPartiesOrOfNeither() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long restoreTime = backups.waitForRestorePoint(EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            backups.waitForRestorePoint(EU);
+            FeedCursor cursor = openFeed(backups.script, false);
+
+            backups.restoreCustomer(transfers.payer, restoreTime);
+            backups.restoreCustomer(transfers.payee, restoreTime);
+
+            List<Long> cutTimes = readEvents(backups.script, cursor).stream()
+                    .map(event ->
+                            event.hasCommittedPart() ? event.getCommittedPart().getDecisionTime() : event.getTime())
+                    .toList();
+            assertThat(cutTimes).hasSize(2);
+            KnownBugException.checkPromise(() -> assertThat(cutTimes).containsOnly(cutTimes.getFirst()));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A snapshot omits the records that were written after its time",
+            withExceptions = KnownBugException.class)
+    void snapshotIsCompleteAtFirstCut() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, true);
+            for (int index = 0; index < 100; index++) {
+                Request write = script.createPut("key", "value" + index);
+                script.cluster.environment.events.scheduleMillis(10 * index, () -> script.startUnrecordedCall(write));
+            }
+            script.runForMillis(200);
+
+            List<ChangeEvent> events = new ArrayList<>();
+            while (cursor.getResolvedTime() == 0) {
+                FeedCollector.Page page = readPage(script, cursor);
+                events.addAll(page.events());
+                cursor = page.cursor();
+            }
+
+            long cutTime = cursor.getResolvedTime();
+            KnownBugException.checkPromise(() -> assertThat(events)
+                    .map(ChangeEvent::getCompleteTime)
+                    .allMatch(completeTime -> completeTime <= cutTime));
+        });
+    }
+
+    private static FeedCursor openFeed(FaultScript script, boolean startsWithSnapshot) {
+        return FeedTest.awaitResult(
+                        script,
+                        FeedCollector.openFeed(
+                                script.cluster.maps.getTopology(), createSender(script), startsWithSnapshot, 1))
+                .getFirst();
+    }
+
+    /** Reads until the resolved time has passed the present time. */
+    private static List<ChangeEvent> readEvents(FaultScript script, FeedCursor startCursor) {
+        long endTime = (ExpirySteps.getWallMillis(script) + 1_000) * 1_000;
+        List<ChangeEvent> events = new ArrayList<>();
+        FeedCursor[] cursor = {startCursor};
+        script.waitUntil(() -> {
+            FeedCollector.Page page = readPage(script, cursor[0]);
+            events.addAll(page.events());
+            cursor[0] = page.cursor();
+            return cursor[0].getResolvedTime() >= endTime;
+        });
+        return events;
+    }
+
+    private static FeedCollector.Page readPage(FaultScript script, FeedCursor cursor) {
+        FeedCollector collector = new FeedCollector(script.cluster.maps.getTopology(), createSender(script), cursor);
+        script.cluster.environment.events.scheduleMillis(FeedCollector.POLL_MILLIS, collector::expirePage);
+        return FeedTest.awaitResult(script, collector.collectPage());
+    }
+
+    private static FeedCollector.Sender createSender(FaultScript script) {
+        return new FeedConsumer(script.cluster, EU, false, 1, new SplittableRandom(1));
+    }
+}

@@ -1,0 +1,151 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static io.domicile.testing.simulation.RegionRecoveryTest.restoreSnapshots;
+import static io.domicile.testing.simulation.RegionRecoveryTest.takeSnapshots;
+import static io.domicile.testing.simulation.TransactionRecoveryTest.cutSurvivorFrom;
+import static io.domicile.testing.simulation.TransactionRecoveryTest.recoverFromSurvivor;
+import static io.domicile.testing.simulation.TransactionRecoveryTest.runWithTwoHomes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.client.internal.TransactionAuditor;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Partial transactions that stay served after a recovery, and complete ones that its search reports. */
+class SearchCoverageTest {
+    private static final int PAYER_HOME = 1;
+
+    @Test
+    @ExpectedToFail(value = "A search quarantines only residents", withExceptions = KnownBugException.class)
+    void servesNoPartAbroadWhoseCounterpartIsLost() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> copies = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
+
+            assertThat(script.cluster
+                            .getRecoveryOperator(EU)
+                            .searchResults
+                            .getLast()
+                            .partialTransactions())
+                    .hasSize(1);
+            checkRefusedOrEqual(transfers.findBalance(US, transfers.payee), 0);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An erasure removes the only link", withExceptions = KnownBugException.class)
+    void findsLostPartWhoseCounterpartWasErased() {
+        checkLostDebit(transfers -> transfers.script.waitForMove(
+                RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore removes the only link", withExceptions = KnownBugException.class)
+    void findsLostPartWhoseCounterpartWasRestored() {
+        checkLostDebit(transfers -> {
+            DamageRepairTest.markDamagedEverywhere(transfers.script);
+            restorePayee(transfers, 15);
+        });
+    }
+
+    /** Only {@code eu-1} has the transfer, and its copy of the payee is damaged. */
+    @Test
+    @ExpectedToFail(value = "The search starts by the age of the newest disk", withExceptions = KnownBugException.class)
+    void findsPartThatDamageHasRolledBackBeforeStartOfSearch() {
+        TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            script.write(EU, "large", "starts a checkpoint ".repeat(200));
+            script.runForMillis(3_000);
+            List<SimulatedDisk.Snapshot> copies = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            TransactionSearchTest.skipTime(script, Duration.ofHours(2));
+            for (int count = 0; count < 2; count++) {
+                script.write(EU, "large", "starts a checkpoint ".repeat(200));
+                script.runForMillis(3_000);
+            }
+            nodes.forEach(node -> node.holdDown(true));
+            nodes.getFirst().getDevice().corruptRecords(transfers.payee);
+            for (int region = 1; region < nodes.size(); region++) {
+                nodes.get(region).getDevice().disk.restoreSnapshot(copies.get(region));
+                nodes.get(region).markUntrusted();
+            }
+            Runnable endLoss = script.cluster.monitor.acceptDataLoss(EU);
+            nodes.forEach(SimulatedNode::release);
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            checkRefusedOrEqual(transfers.findTotal(EU), TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    /** The edit makes a restore store no link horizon, like that of release 0.4.0. */
+    @Test
+    @ExpectedToFail(
+            value = "A restore by release 0.4.0 removes links without a trace",
+            withExceptions = KnownBugException.class)
+    void reportsNoCompleteTransactionAfterRestoreByPreviousRelease(@TempDir Path workDirectory) throws Throwable {
+        PlantedBug.Edit edit = new PlantedBug.Edit(
+                "core.request.RestoreCommand",
+                "LinkReader.createHorizon(change.getHeader().getCommitTime(),",
+                "LinkReader.createHorizon(0,");
+
+        MutatedProduct.loadTestMethod(getClass(), "searchAfterRestore", workDirectory, edit)
+                .call();
+    }
+
+    private void searchAfterRestore() {
+        runWithTwoHomes(transfers -> {
+            DamageRepairTest.markDamagedEverywhere(transfers.script);
+            restorePayee(transfers, 5);
+
+            recoverFromSurvivor(transfers.script);
+
+            List<TransactionAuditor.PartialTransaction> found =
+                    SimulatedAudit.auditJurisdiction(transfers.script.cluster, EU);
+            KnownBugException.checkPromise(() -> assertThat(found).isEmpty());
+        });
+    }
+
+    /** The survivor has the payee's credit, and the effect of {@code payeeAction}, but not the payer's debit. */
+    private static void checkLostDebit(Consumer<TransferScript> payeeAction) {
+        runWithTwoHomes(transfers -> {
+            cutSurvivorFrom(transfers.script, PAYER_HOME);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            transfers.script.runForMillis(300);
+            payeeAction.accept(transfers);
+
+            recoverFromSurvivor(transfers.script);
+
+            checkRefusedOrEqual(transfers.findBalance(EU, transfers.payer), 85);
+        });
+    }
+
+    private static void restorePayee(TransferScript transfers, long balance) {
+        Request restore =
+                PartialTransactionTest.createRestore(transfers.payee, balance).build();
+        assertThat(ExpirySteps.sendRequest(transfers.script, restore)).matches(Response::hasPlacement);
+    }
+
+    private static void checkRefusedOrEqual(Optional<Long> servedAmount, long expectedAmount) {
+        KnownBugException.checkPromise(
+                () -> assertThat(servedAmount).isIn(Optional.empty(), Optional.of(expectedAmount)));
+    }
+}
