@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
+import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static io.domicile.testing.simulation.RegionRecoveryTest.restoreSnapshots;
@@ -15,11 +16,14 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search that ends a recovery: its durable mark, its start time, and the parts that it must find abroad. */
 class TransactionSearchTest {
@@ -147,6 +151,26 @@ class TransactionSearchTest {
             script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
 
             assertThat(getLastResult(script).uncheckedCustomers()).containsExactly(transfers.payer.digest());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The only surviving link is in another jurisdiction",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferFromCopyOfEarlierStay() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            List<SimulatedDisk.Snapshot> copies = takeSnapshots(script, US);
+            script.waitForMove(script.startMove(US, EU), MoveState.MOVE_STATE_DONE);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            script.recoverJurisdiction(US, restoreSnapshots(script, US, copies, true));
+
+            Optional<Long> total = transfers.findTotal(US);
+            checkPromise(() -> assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
         });
     }
 
