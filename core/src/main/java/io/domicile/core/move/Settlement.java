@@ -169,7 +169,9 @@ final class Settlement {
         if (awaitsDestination && (getDecision(move) != sentDecision || nowMillis >= nextDecisionMillis)) {
             sendDecision(customer, move);
             nextDecisionMillis = nowMillis + ReplyTimer.computeRetryMillis(sendCount);
-        } else if (awaitsBackup && nowMillis >= nextDecisionMillis) {
+        } else if (!awaitsDestination
+                && (awaitsBackup || delaysEarlierSource(move))
+                && nowMillis >= nextDecisionMillis) {
             sendDecision(customer, move);
             nextDecisionMillis = nowMillis + computePollMillis(nowMillis);
         }
@@ -267,6 +269,13 @@ final class Settlement {
 
     private boolean awaitsDestination(Move move) {
         return hasDestination(move) && completedDecision != getDecision(move);
+    }
+
+    /** The source of an earlier move can wait for {@link #isDestinationCovered} even if no agent here keeps the customer. */
+    private boolean delaysEarlierSource(Move move) {
+        return Moves.mayAwaitDestinationBackup(move)
+                && !isDestinationCovered
+                && !backups.listCoveringDisks().isEmpty();
     }
 
     private boolean mustKeepCustomer(Holder holder, Move move) {

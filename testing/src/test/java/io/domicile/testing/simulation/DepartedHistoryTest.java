@@ -11,6 +11,7 @@ import io.domicile.core.catalog.BackupEdits;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.QuarantineReason;
@@ -18,7 +19,9 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,37 @@ class DepartedHistoryTest {
             assertThat(backups.script.getMove(EU, attempt).getWaitingForList()).containsExactly("backup in us");
 
             backups.getAgent(BR).start();
+
+            requireFinishedMove(backups, attempt);
+        });
+    }
+
+    @Test
+    void releasesFirstSourceAfterNewLeaderHasReceivedStatementForItsPredecessor() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            int attempt = moveToStoppedAgent(backups);
+            script.cutLinks((from, to) -> (from.jurisdiction == EU) != (to.jurisdiction == EU));
+            // Each poll repeats the earlier statements, which stands for one that is delayed beyond a change of the
+            // leader.
+            Set<BackupStatement> statements = new LinkedHashSet<>();
+            backups.getAgent(US).pollEditor = poll -> {
+                statements.addAll(poll.getExchangeErasures().getStatementsList());
+                Request.Builder edited = poll.toBuilder();
+                edited.getExchangeErasuresBuilder().clearStatements().addAllStatements(statements);
+                return edited.build();
+            };
+            backups.getAgent(US).start();
+            moveCustomer(backups, US, BR);
+            assertThat(statements).isNotEmpty();
+            backups.getAgent(BR).stop(false);
+            for (int jurisdiction : List.of(US, BR)) {
+                script.cluster.listNodes(jurisdiction).forEach(node -> node.crash(/* losesPower= */ false));
+                script.runForMillis(OBSERVATION_MILLIS);
+            }
+
+            backups.getAgent(BR).start();
+            script.healLinks();
 
             requireFinishedMove(backups, attempt);
         });

@@ -36,6 +36,7 @@ final class ProgressPhases {
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final int RETRY_MILLIS = 100;
     private static final int PAYMENT_WORKER_COUNT = 4;
+    private static final int AGENT_STEPS_PER_TICK = 10;
     private static final int TTL_SECONDS = 1;
     private static final int MAX_FULL_MILLIS_BEFORE_ERASURE = 5_000;
 
@@ -70,6 +71,8 @@ final class ProgressPhases {
         }
         environment.trace(TraceLevel.EVENTS, () -> "PHASE: progress under sustained load");
         restartWithDefaultChunks();
+        // With the smallest drawn pageBytes, one step per tick limits the rewrite of a history to 10 KB/s.
+        agents.forEach(agent -> agent.maxBackgroundStepsPerTick = AGENT_STEPS_PER_TICK);
         List<Customer> customers = residents.subList(0, Math.min(2, residents.size()));
         Customer payer = customers.getFirst();
         customers.forEach(this::removeHolds);

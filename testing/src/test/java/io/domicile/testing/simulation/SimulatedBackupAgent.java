@@ -52,6 +52,9 @@ final class SimulatedBackupAgent {
     boolean holdsPagesWithEvents;
     boolean runsBackgroundSteps = true;
 
+    /** A real agent has no limit. With one step, faults strike between any two. */
+    int maxBackgroundStepsPerTick = 1;
+
     /** The feed of this partition answers no request, as without a quorum. */
     int stalledPartition = -1;
 
@@ -324,8 +327,9 @@ final class SimulatedBackupAgent {
                     () -> execute(() -> {
                         scheduleTick(shard);
                         shard.tick();
-                        if (runsBackgroundSteps) {
-                            shard.runBackgroundStep();
+                        boolean hasStep = runsBackgroundSteps;
+                        for (int count = 0; hasStep && count < maxBackgroundStepsPerTick; count++) {
+                            hasStep = shard.runBackgroundStep();
                         }
                     }));
         }
