@@ -250,8 +250,8 @@ enum PlantedBug {
             Invariant.LISTING),
     STAGED_CUSTOMER_LISTED(
             "core.listing.ListReader",
-            ": Customers.isResident(header.getPlacement());",
-            ": header.getPlacement().getResidenceValue() != 0;",
+            ": Customers.isResident(header.getPlacement())",
+            ": header.getPlacement().getResidenceValue() != 0",
             Invariant.LISTING),
     FEED_BEYOND_CLOSED_TIME(
             "core.feed.FeedService",
