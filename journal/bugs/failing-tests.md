@@ -16,7 +16,7 @@ then failed these tests at `b4dbc828`.
 | `SimulationTest`, seed 206 | A client gets no valid answer to a transaction within 15 s. |
 | `RevokedStatusIT` | `cert revoke` of the caller's own user reports `outcome_unknown`. It passed at `a09c3cb0`. |
 
-`ClientLimitsIT.survivesUnfinishedFrames` failed once at `5067afdd`, because the node refused connections. It passed in 33 further runs, so the cause is unknown.
+`ClientLimitsIT.survivesUnfinishedFrames` failed once at `5067afdd`, because the node refused connections. It passed in 33 further runs, so the cause was found only [later](closed-connections-keep-frames.md).
 In one sampled run, the heap took at most 428 of its 768 MiB. A failed integration test now shows the logs of stopped nodes.
 
 ## Causes

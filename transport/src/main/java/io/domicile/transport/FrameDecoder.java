@@ -65,6 +65,18 @@ final class FrameDecoder extends ByteToMessageDecoder {
         super.channelRead(context, message);
     }
 
+    /**
+     * The listener releases the frames' charge now, and may keep the connection for longer. The superclass would decode once more,
+     * and so admit and allocate a frame that can no longer arrive.
+     */
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        hasFailed = true;
+        openFrame = null;
+        fragmentedFrame = null;
+        super.channelInactive(context);
+    }
+
     /** Repeats the admission of the frame that was refused, and decodes the buffered input. */
     void retryAdmission(ChannelHandlerContext context) {
         try {

@@ -123,6 +123,21 @@ class ClientLimitsIT {
         assertNodeServes();
     }
 
+    /** Each reset frees the memory for which the next connection's frame waits. */
+    @Test
+    void survivesSimultaneousResetsOfUnfinishedFrames() throws IOException {
+        Digest digest = connections.computeDigest(customerId);
+        for (int round = 0; round < 3; round++) {
+            repeatAction(CONNECTION_COUNT, () -> connections.openClientConnection(digest));
+            connections.sendToAll(ByteBuffer.allocate(Integer.BYTES)
+                    .putInt(Limits.MAX_TRANSACTION_BYTES)
+                    .array());
+            connections.resetAll();
+        }
+
+        assertNodeServes();
+    }
+
     @Test
     void closesTheOldestOfTooManyUnfinishedHandshakes() throws IOException {
         for (int port :
