@@ -12,5 +12,4 @@
 
 **Cost.** Such a transaction also fails the restores if it precedes both.
 
-**Open.** The failure leaves earlier transactions between restored and failed customers partial, and the error says so. Refusing all customers until the last is restored was not tried: the repeat
-of an interrupted command replaces all records of a refused customer, and can lose idempotency keys (`servesNoHalfTransferAfterInterruptedCommand`).
+A failure leaves the restored counterparts [refused](interrupted-restore-halves-transfer.md).

@@ -11,5 +11,8 @@ the resident if a counterpart has left. That takes one more lookup per customer,
 
 **Tests.** `SeedConsistencyTest.quarantinesOnlyIfRestoreFollowsSeedTime`.
 
-**Open.** The recovery (`RestoreConsistencyTest.servesNoHalfTransferAfterRecoveryHasLostOneRestore`). The search could compare whether each side's link is undone, but a restore reaches further back than
-the search and the links. A common link for the restores of one command would need a rule for commands that fail and are repeated. Neither was tried.
+**Fix of the recovery.** Each restore of a [group](interrupted-restore-halves-transfer.md) stores the command's nonce in the customer's restore history. Once all are restored, the change that ends a
+customer's quarantine stores a link with that nonce and its counterparts, 64 per link. The search asks each counterpart whether its history has the nonce. A link is written only after all restores,
+so a failed or repeated command leaves no link without its counterparts. `RestoreConsistencyTest.servesNoHalfTransferAfterRecoveryHasLostOneRestore` shows it, with a control that loses nothing.
+
+**Cost.** One change per 64 counterparts. Release 0.4.0 would misread the link, so it needs level 2. Two commands, of which the first has `--accept-partial-transactions`, share no link.

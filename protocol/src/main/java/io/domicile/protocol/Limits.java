@@ -40,6 +40,9 @@ public final class Limits {
     /** One part of a restore has at most this many records, of {@link #MAX_TRANSACTION_BYTES}. */
     public static final int MAX_RESTORED_RECORDS = 10_000;
 
+    /** The counterparts in one link of a restore. */
+    public static final int MAX_RESTORE_COUNTERPARTS = 64;
+
     public static final int MAX_SCAN_RECORDS = 10_000;
 
     /** A scan page ends with the record that reaches this size. */

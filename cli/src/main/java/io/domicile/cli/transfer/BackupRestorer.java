@@ -19,6 +19,7 @@ import io.domicile.protocol.Role;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class BackupRestorer {
 
     /** With {@code --yes} nobody has seen a preview, so a concurrent write only makes the command compare again. */
     private static final int MAX_ATTEMPT_COUNT = 10;
+
+    private static final String PREVIEWED = "previewed";
+    private static final String UNFINISHED = "unfinished";
 
     @Mixin
     private BackupSelection selection;
@@ -65,16 +69,25 @@ public final class BackupRestorer {
     @Mixin
     private ConfirmationOption confirmation;
 
-    /** @param state {@code previewed}, {@code restored}, {@code unchanged} or {@code failed} */
+    /** @param state {@code previewed}, {@code restored}, {@code unchanged}, {@code unfinished} or {@code failed} */
     private record Outcome(
             String customer,
             String state,
             @JsonUnwrapped RestorePlan.@Nullable Effect effect,
             List<String> partialTransactions,
-            @Nullable ProblemJson error) {}
+            @Nullable ProblemJson error) {
+        static Outcome createFailure(String customerId, RuntimeException cause) {
+            return new Outcome(customerId, "failed", null, List.of(), Problems.create(cause));
+        }
+
+        private boolean isUnfinished() {
+            return state.equals(UNFINISHED);
+        }
+    }
 
     /** What the steps of one command share. */
-    private record Context(Router router, BackupReader reader, PartialRestoreCheck check) {}
+    private record Context(
+            Router router, BackupReader reader, PartialRestoreCheck check, RestoreGroup group, int customerCount) {}
 
     private interface Step {
         RestorePlan.Effect runStep(RestorePlan plan, BackupReader.State backup, @Nullable Long version)
@@ -90,11 +103,15 @@ public final class BackupRestorer {
                         router, console, selection.getAgentName(), time, true, BackupReader.DepartedStates.NONE)) {
             // Otherwise the fastest of the concurrent previews would select the jurisdiction.
             customerIds.forEach(id -> router.selectJurisdiction(Router.getIssuer(id)));
-            Context context =
-                    new Context(router, reader, new PartialRestoreCheck(reader, customerIds, console::printProgress));
+            Context context = new Context(
+                    router,
+                    reader,
+                    new PartialRestoreCheck(reader, customerIds, console::printProgress),
+                    new RestoreGroup(new SecureRandom(), acceptsPartialTransactions),
+                    customerIds.size());
             List<Outcome> previews = runConcurrently(
                     customerIds,
-                    id -> runStep(context, id, "previewed", (plan, backup, version) -> {
+                    id -> runStep(context, id, PREVIEWED, (plan, backup, version) -> {
                         requireVersion(requiredVersion == null || requiredVersion.equals(version));
                         return plan.previewRestore(backup);
                     }));
@@ -107,22 +124,52 @@ public final class BackupRestorer {
             }
             confirmation.requireConfirmation(describeEffects(previews));
             List<Outcome> outcomes = runConcurrently(previews, preview -> applyRestore(context, preview));
+            if (outcomes.stream()
+                    .noneMatch(outcome -> outcome.error() != null && context.group.isMember(outcome.customer()))) {
+                outcomes = runConcurrently(outcomes, outcome -> finishRestore(context, outcome));
+            }
+            long unfinishedCount =
+                    outcomes.stream().filter(Outcome::isUnfinished).count();
             printOutcomes(
                     console,
                     outcomes,
-                    outcomes.stream().anyMatch(outcome -> outcome.state().equals("restored"))
-                            ? "; transactions between failed and restored customers are partial until the command is repeated"
+                    unfinishedCount > 0
+                            ? "; " + unfinishedCount + " unfinished customers are refused until the command is repeated"
                             : "");
         }
+    }
+
+    private static Outcome finishRestore(Context context, Outcome outcome) {
+        if (!outcome.isUnfinished()) {
+            return outcome;
+        }
+        String customerId = outcome.customer();
+        try {
+            return context.router.routeClient(customerId, client -> {
+                context.group.finishRestore(client, customerId);
+                String state = Objects.requireNonNull(outcome.effect()).changesNothing() ? "unchanged" : "restored";
+                return new Outcome(customerId, state, outcome.effect(), outcome.partialTransactions(), null);
+            });
+        } catch (CommandException | DomicileException e) {
+            return Outcome.createFailure(customerId, describeInterruption(e));
+        }
+    }
+
+    private static CommandException describeInterruption(RuntimeException cause) {
+        return new CommandException(
+                CommandException.OUTCOME_UNKNOWN,
+                Problems.create(cause).detail() + "; the customer may be refused until the command is repeated",
+                cause);
     }
 
     private Outcome applyRestore(Context context, Outcome preview) {
         Long previewedVersion = Objects.requireNonNull(preview.effect()).version();
         boolean needsSameVersion = !confirmation.isConfirmed() || requiredVersion != null;
+        String state = context.group.isMember(preview.customer()) ? UNFINISHED : "restored";
         for (int attemptCount = 1; ; attemptCount++) {
-            Outcome outcome = runStep(context, preview.customer(), "restored", (plan, backup, version) -> {
+            Outcome outcome = runStep(context, preview.customer(), state, (plan, backup, version) -> {
                 requireVersion(!needsSameVersion || Objects.equals(version, previewedVersion));
-                return plan.applyRestore(backup, /* acceptsLostKeys= */ previewedVersion == null);
+                return plan.applyRestore(backup, /* acceptsLostKeys= */ previewedVersion == null, context.group);
             });
             ProblemJson error = outcome.error();
             if (error == null
@@ -139,7 +186,7 @@ public final class BackupRestorer {
             return context.router.routeClient(
                     customerId, client -> runAtHome(client, context, customerId, state, step));
         } catch (CommandException | DomicileException | UncheckedIOException e) {
-            return new Outcome(customerId, "failed", null, List.of(), Problems.create(e));
+            return Outcome.createFailure(customerId, e);
         }
     }
 
@@ -150,20 +197,31 @@ public final class BackupRestorer {
             BackupReader.State backup = context.reader.readCustomer(client, customerId);
             RestoreAudit.Result audit = context.check.auditCustomer(client, backup.summary());
             Long version = plan.readPresentRecords();
-            List<String> transactions = PartialRestoreCheck.listTransactions(client, customerId, audit, version);
+            List<String> transactions =
+                    PartialRestoreCheck.listTransactions(client, customerId, audit, plan.isRefused() ? null : version);
             requireWholeTransactions(transactions);
+            if (state.equals(PREVIEWED)) {
+                boolean isUnproven =
+                        !transactions.isEmpty() || audit.checkedVersion().isEmpty();
+                context.group.addCustomer(
+                        customerId,
+                        client.computeDigest(customerId),
+                        audit.counterparts(),
+                        isUnproven && context.customerCount > 1);
+            }
             try {
                 RestorePlan.Effect effect = step.runStep(plan, backup, version);
                 return new Outcome(
-                        customerId, effect.changesNothing() ? "unchanged" : state, effect, transactions, null);
+                        customerId,
+                        effect.changesNothing() && !state.equals(UNFINISHED) ? "unchanged" : state,
+                        effect,
+                        transactions,
+                        null);
             } catch (CommandException | DomicileException e) {
                 if (!plan.hasStarted()) {
                     throw e;
                 }
-                throw new CommandException(
-                        CommandException.OUTCOME_UNKNOWN,
-                        Problems.create(e).detail() + "; the customer may be refused until the command is repeated",
-                        e);
+                throw describeInterruption(e);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -52,6 +52,7 @@ final class RestorePlan implements Closeable {
     private final RestoreRecords.Builder part = RestoreRecords.newBuilder();
     private @Nullable Long version;
     private @Nullable StoredRecord nextRestored;
+    private boolean resumesRestore;
     private long partBytes;
     private long putCount;
     private long deleteCount;
@@ -61,7 +62,7 @@ final class RestorePlan implements Closeable {
         this.customerId = customerId;
     }
 
-    /** Returns the customer's version, or null if it is quarantined, damaged or lost. */
+    /** Returns the customer's version, or null if it is damaged, lost, or quarantined for another reason than an unfinished restore. */
     @Nullable
     Long readPresentRecords() throws IOException {
         try {
@@ -71,8 +72,17 @@ final class RestorePlan implements Closeable {
                 throw e;
             }
             present.discardMutations();
+            if (e.getCode() == ErrorCode.RECORDS_DAMAGED && !resumesRestore) {
+                resumesRestore = true;
+                return readPresentRecords();
+            }
         }
         return version;
+    }
+
+    /** Returns whether the nodes refuse the customer, as of {@link #readPresentRecords}. */
+    boolean isRefused() {
+        return version == null || resumesRestore;
     }
 
     Effect previewRestore(BackupReader.State backup) throws IOException {
@@ -105,17 +115,21 @@ final class RestorePlan implements Closeable {
         }
     }
 
-    /** Up to one part's size, the restore is one change. Beyond that, the customer is refused from the first part to the last. */
-    Effect applyRestore(BackupReader.State backup, boolean acceptsLostKeys) throws IOException {
+    /**
+     * Up to one part's size, the restore is one change. Beyond that, the customer is refused from the first part to the last. For a member of
+     * {@code group}, that sends the last part.
+     */
+    Effect applyRestore(BackupReader.State backup, boolean acceptsLostKeys, RestoreGroup group) throws IOException {
         part.setCustomerId(customerId)
                 .setRestoredVersion(backup.summary().getVersion())
                 .setAcceptsLostKeys(acceptsLostKeys);
+        group.addCommandFields(part);
         if (version != null) {
-            part.setExpectedVersion(version);
+            part.setExpectedVersion(version).setResumesRestore(resumesRestore);
         }
         // Only damage, a recovery or a restore after those makes a customer lack idempotency keys that its backup has.
         BackupResults results = new BackupResults(
-                version == null
+                isRefused()
                                 || backup.summary().getPrecedesRecovery()
                                 || backup.summary().getPrecedesRestore()
                         ? backup.allRecordsReader().get()
@@ -127,7 +141,11 @@ final class RestorePlan implements Closeable {
         results.visitResults(this::addResult);
         // Equal records can hide later writes, whose idempotency keys must be undone. The agent may lack the latest
         // ones.
-        if (!effect.changesNothing()
+        if (group.isMember(customerId)) {
+            sendPart(/* hasMore= */ true);
+            group.addLastPart(part.clearRestoreHistory().build());
+        } else if (!effect.changesNothing()
+                || resumesRestore
                 || effect.undoneWriteCount() > 0
                 || part.getResultsCount() > 0
                 || part.getExpectedVersion() != part.getRestoredVersion()) {
@@ -226,7 +244,10 @@ final class RestorePlan implements Closeable {
     }
 
     private ExportPage readExportPage(ByteString cursor) {
-        Scan scan = Scan.newBuilder().setExportCursor(cursor).build();
+        Scan scan = Scan.newBuilder()
+                .setExportCursor(cursor)
+                .setReadsUnfinishedRestore(resumesRestore)
+                .build();
         return Retries.sendRequest(() -> OperatorCalls.readExportPage(client.asBlocking(), customerId, scan));
     }
 

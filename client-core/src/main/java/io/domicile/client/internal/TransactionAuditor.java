@@ -187,9 +187,11 @@ public final class TransactionAuditor {
                     .sorted()
                     .toList();
             if (!missing.isEmpty()) {
+                // The counterparts of a restore need not share a transaction with each other.
+                List<Digest> others = link.getIsRestore() ? missing : counterparts;
                 partialTransactions.add(new PartialTransaction(
                         link.getDecisionTime(),
-                        Stream.concat(Stream.of(digest), counterparts.stream())
+                        Stream.concat(Stream.of(digest), others.stream())
                                 .sorted()
                                 .toList(),
                         missing));

@@ -2,12 +2,16 @@ package io.domicile.core.backup;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPart;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.PartPresence;
 import io.domicile.protocol.wire.PartQuery;
+import io.domicile.protocol.wire.QuarantineReason;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -25,8 +29,9 @@ public final class RestoreAudit {
      *
      * @param transactions noun phrases, for at most {@link #MAX_FINDING_COUNT} transactions
      * @param checkedVersion the backup lacks the customer's writes after it; empty if the agent is of release 0.4.0, and nothing is checked
+     * @param counterparts the other restored customers of the transactions that the restore undoes or brings back
      */
-    public record Result(List<String> transactions, OptionalLong checkedVersion) {}
+    public record Result(List<String> transactions, OptionalLong checkedVersion, Set<Digest> counterparts) {}
 
     /**
      * The decision times that separate the transactions before a command from those that may be concurrent with it.
@@ -56,6 +61,7 @@ public final class RestoreAudit {
         }
         Digest digest = PartLister.getDigest(state);
         List<String> transactions = new ArrayList<>();
+        Set<Digest> counterparts = new HashSet<>();
         OptionalLong[] checkedVersion = {OptionalLong.empty()};
         lister.visitCustomers(
                 List.of(lister.createQuery(digest, digest, parts)
@@ -66,13 +72,25 @@ public final class RestoreAudit {
                         checkedVersion[0] = OptionalLong.of(summary.getListedVersion());
                     }
                     for (BackupPart part : page.getPartsList()) {
+                        Digest.joinHalves(part.getCounterpartDigestsList()).stream()
+                                .filter(restoredDigests::contains)
+                                .forEach(counterparts::add);
                         if (transactions.size() < MAX_FINDING_COUNT
+                                && !isPeriodOfUnfinishedRestore(summary.getHeader(), part)
                                 && (!part.hasAfterTime() || part.getDecisionTime() > state.getTime())) {
                             checkPart(part, transactions);
                         }
                     }
                 });
-        return new Result(transactions, checkedVersion[0]);
+        return new Result(transactions, checkedVersion[0], counterparts);
+    }
+
+    /** The feed omits the changes of an unfinished restore, so they look like unknown writes. The customer is refused meanwhile. */
+    private static boolean isPeriodOfUnfinishedRestore(CustomerHeader header, BackupPart part) {
+        return part.hasAfterTime()
+                && part.getDecisionTime() == header.getCommitTime()
+                && Quarantine.getReasons(header.getPlacement())
+                        .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE);
     }
 
     private void checkPart(BackupPart part, List<String> transactions) {

@@ -54,6 +54,19 @@ public final class UndoneWrites {
         return !last.hasExportVersion() && last.getRestoredVersion() == restoredVersion;
     }
 
+    /** Returns whether the last restore of {@code history} has counterparts, and has not returned to {@code restoredVersion}. */
+    public static boolean endsWithOtherGroupRestore(@Nullable StoredRecord history, long restoredVersion) {
+        if (history == null) {
+            return false;
+        }
+        Restore last = decodeRestores(Slice.copyOf(history.getValue())).getLast();
+        return last.getCommandNonce() != 0 && last.getRestoredVersion() != restoredVersion;
+    }
+
+    public static boolean hasRestoreOfCommand(Slice encodedHistory, long commandNonce) {
+        return decodeRestores(encodedHistory).stream().anyMatch(restore -> restore.getCommandNonce() == commandNonce);
+    }
+
     /** For a result without a version of its own, which was stored while the customer had {@code readVersion}. */
     public static boolean mayBeUndone(Slice encodedHistory, long readVersion) {
         return decodeRestores(encodedHistory).stream()

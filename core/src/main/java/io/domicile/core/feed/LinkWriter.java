@@ -43,14 +43,14 @@ record LinkWriter(RecordStore store, HeaderView header) {
         }
     }
 
-    /** Returns false if {@code record} is no link. It omits those of earlier stays. */
+    /** Returns false if {@code record} is no link. It omits those of earlier stays and of restores. */
     boolean tryAddLink(RecordView record, ChangeEvent.Builder snapshot) {
         if (!record.getKey().toByteString().startsWith(TransactionKeys.LINK_PREFIX)) {
             return false;
         }
         long decisionTime = TransactionKeys.decodeLinkKey(record.getKey());
         TransactionLink link = record.getValue().parseMessage(TransactionLink.parser());
-        if (decisionTime != 0 && link.getGeneration() >= Moves.getArrivalGeneration(header)) {
+        if (decisionTime != 0 && !link.getIsRestore() && link.getGeneration() >= Moves.getArrivalGeneration(header)) {
             // A link has the version after that of its part.
             snapshot.addLinksBuilder()
                     .setLink(link.toBuilder().setDecisionTime(decisionTime))

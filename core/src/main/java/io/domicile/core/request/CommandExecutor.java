@@ -89,6 +89,7 @@ public final class CommandExecutor {
                 localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
         writes = new WriteExecutor(
                 localShard,
+                incarnations,
                 settings,
                 counters,
                 health,
@@ -259,7 +260,7 @@ public final class CommandExecutor {
             // It waits until every other replica has said whether it can repair the customer.
             return customer.hasLostRecords() && writes.executeWrite(customer, request, responder);
         } else if (Quarantine.isQuarantined(customer.getPlacement())
-                && !QuarantineCommands.acceptsRequest(customer.getPlacement(), request.toMessage())) {
+                && !QuarantineCommands.acceptsRequest(customer, request.toMessage())) {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(
                     responder, request.getCallId(), Failures.describeQuarantine(customer.getPlacement()));

@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
@@ -28,13 +29,14 @@ final class QuarantineCommands {
     private QuarantineCommands() {}
 
     /** Returns whether a quarantined resident accepts {@code request}. */
-    static boolean acceptsRequest(Placement placement, Request request) {
+    static boolean acceptsRequest(OwnedCustomer customer, Request request) {
         return !Requests.needsIntactRecords(request)
                 || request.hasReleaseCustomer()
                 || request.hasListHolds()
                 || Requests.editsHolds(request)
+                || (request.getScan().getReadsUnfinishedRestore() && RestoreCommand.isResumable(customer))
                 || (request.getScan().getAllowsGap()
-                        && !Quarantine.getReasons(placement)
+                        && !Quarantine.getReasons(customer.getPlacement())
                                 .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
     }
 
@@ -124,7 +126,7 @@ final class QuarantineCommands {
                 "this or another customer with its id was erased, so the id is never served again; an operator must run"
                         + " 'customer erase', and can first 'export --include-quarantined' and 'import' under an unused id";
             case QUARANTINE_REASON_UNFINISHED_RESTORE ->
-                "a restore is unfinished; an operator must run 'customer restore' to its end, or 'customer erase'";
+                "a restore is unfinished; an operator must repeat its 'backup restore' or 'customer restore', or run 'customer erase'";
             case QUARANTINE_REASON_DAMAGED ->
                 "its records are damaged on every replica; an operator must run 'customer restore' or 'customer erase'";
             case QUARANTINE_REASON_DUPLICATE_ID ->

@@ -15,8 +15,11 @@ import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.Slice;
@@ -35,6 +38,7 @@ import io.domicile.storage.RecordStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +47,22 @@ import org.jspecify.annotations.Nullable;
  * So the quarantine ends only after all parts of one restore, and neither another restore nor a recovery lies between them.
  */
 final class RestoreCommand {
+    private final LocalShard localShard;
+    private final Incarnations incarnations;
     private final Counters counters;
     private final RecordStore store;
     private final PlacementCommands placements;
     private final long keyRetentionMillis;
 
-    RestoreCommand(Counters counters, RecordStore store, PlacementCommands placements, long keyRetentionMillis) {
+    RestoreCommand(
+            LocalShard localShard,
+            Incarnations incarnations,
+            Counters counters,
+            RecordStore store,
+            PlacementCommands placements,
+            long keyRetentionMillis) {
+        this.localShard = localShard;
+        this.incarnations = incarnations;
         this.keyRetentionMillis = keyRetentionMillis;
         this.counters = counters;
         this.store = store;
@@ -101,11 +115,23 @@ final class RestoreCommand {
                                 .setVersion(version)
                                 .build()));
         restoreKeys(customer, part, change);
+        // Release 0.4.0 would take the link of a restore for that of a transaction.
+        if (part.getCounterpartDigestsCount() > 0 && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            change.addMutations(LinkReader.createRestoreLink(change.getHeader(), incarnations.getCurrent(), part));
+        }
         // The move may have copied the replaced records.
         if (undecided != null) {
             Moves.abort(change, placement.build(), undecided);
         }
         return placements.describe(placement);
+    }
+
+    /** Returns whether a restore can continue from the records that an unfinished one has left. A lost customer has none at first. */
+    static boolean isResumable(OwnedCustomer customer) {
+        return Quarantine.getReasons(customer.getPlacement()).equals(Set.of(QUARANTINE_REASON_UNFINISHED_RESTORE))
+                && !customer.getPlacement().hasIntactSequence()
+                && !customer.hasLostRecords()
+                && customer.getAppliedRecord(SystemKeys.CUSTOMER_ID) != null;
     }
 
     /** Makes {@code change} remove all records but the id and the stored results, or returns why it must not. */
@@ -147,8 +173,16 @@ final class RestoreCommand {
     }
 
     private static Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
-        if (customer.hasLostRecords() || Quarantine.isQuarantined(customer.getPlacement())) {
+        if ((customer.hasLostRecords() || Quarantine.isQuarantined(customer.getPlacement()))
+                && !(part.getResumesRestore() && isResumable(customer))) {
             return refuseCondition("the customer has been quarantined since the preview");
+        } else if (Quarantine.isQuarantined(customer.getPlacement())
+                && !part.getAcceptsPartialTransactions()
+                && UndoneWrites.endsWithOtherGroupRestore(
+                        customer.getLatestRecord(SystemKeys.RESTORES), part.getRestoredVersion())) {
+            return refuseCondition(
+                    "the unfinished restore of the customer has another time, to which its counterparts may be restored;"
+                            + " repeat that command, or pass --accept-partial-transactions");
         }
         // Without a proposal, the next header can have skipped versions.
         long version = (customer.hasProposals() ? customer.getNextHeader() : customer.getHeader()).getVersion();
@@ -164,6 +198,7 @@ final class RestoreCommand {
                 && part.hasRestoredVersion()
                 && part.getOperationsCount() == 0
                 && !part.getHasMore()
+                && !Quarantine.isQuarantined(customer.getPlacement())
                 && UndoneWrites.endsWithRestore(
                         customer.getLatestRecord(SystemKeys.RESTORES),
                         part.getRestoredVersion(),
@@ -183,7 +218,7 @@ final class RestoreCommand {
         if (part.hasRestoredVersion() ? part.getPreviousEpoch() == 0 : part.hasExportVersion() && !part.getHasMore()) {
             Restore.Builder restore = Restore.newBuilder().setVersion(version);
             if (part.hasRestoredVersion()) {
-                restore.setRestoredVersion(part.getRestoredVersion());
+                restore.setRestoredVersion(part.getRestoredVersion()).setCommandNonce(part.getCommandNonce());
             } else {
                 // A version that the customer has never had is that of another customer or cluster.
                 boolean isForeign = Long.compareUnsigned(part.getExportVersion(), version) >= 0;

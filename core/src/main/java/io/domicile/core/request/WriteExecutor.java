@@ -7,6 +7,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.transaction.PartExecutor;
@@ -82,6 +83,7 @@ final class WriteExecutor {
 
     WriteExecutor(
             LocalShard localShard,
+            Incarnations incarnations,
             ShardSettings settings,
             Counters counters,
             ShardHealth health,
@@ -99,7 +101,8 @@ final class WriteExecutor {
         this.deduplicator = deduplicator;
         this.placements = placements;
         this.responses = responses;
-        restores = new RestoreCommand(counters, store, placements, deduplicator.computeKeyRetentionMillis());
+        restores = new RestoreCommand(
+                localShard, incarnations, counters, store, placements, deduplicator.computeKeyRetentionMillis());
     }
 
     /** Returns false if the request must run again, after a lock or because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */

@@ -39,7 +39,7 @@ public final class AuditExecutor {
     public void tryReads(Digest digest, TransactionAudit step) {
         if (step.hasListLinks()) {
             links.readPage(digest, -1, step.getListLinks());
-        } else if (step.hasFindLink() && !links.hasLink(digest, step.getFindLink())) {
+        } else if (step.hasFindLink() && !links.hasPart(digest, step.getFindLink())) {
             links.readHorizon(digest);
         }
     }
@@ -111,7 +111,7 @@ public final class AuditExecutor {
                     .setIsUnknownId(customer.getHeader().getSequence() == 0);
         } else if (customer.isLockedForReads() && intent.getTransactionId().getNonce() == link.getNonce()) {
             page.addDeciderDigest(intent.getDeciderDigestHigh()).addDeciderDigest(intent.getDeciderDigestLow());
-        } else if (!links.hasLink(customer.getDigest(), link)) {
+        } else if (!links.hasPart(customer.getDigest(), link)) {
             page.setDeniesCommit(true).setLacksLink(link.getDecisionTime() > links.readHorizon(customer.getDigest()));
         }
         return page.build();

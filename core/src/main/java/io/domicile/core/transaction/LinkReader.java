@@ -1,12 +1,16 @@
 package io.domicile.core.transaction;
 
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.LinkPage;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.RecordStore;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the links that a customer's transactions have left before the last recovery, or in another stay. */
 public final class LinkReader {
     private static final int MAX_LINKS_PER_PAGE = 512;
+    private static final int MAX_DIGEST_HALVES_PER_PART = 14;
 
     private static final Slice HORIZON_KEY = TransactionKeys.encodeLinkKey(0);
 
@@ -40,12 +45,35 @@ public final class LinkReader {
                 .build();
     }
 
+    /** Returns the link by which a search finds the counterparts of {@code part} whose restores a recovery has lost. */
+    public static StoredRecord createRestoreLink(CustomerHeader header, int incarnation, RestoreRecords part) {
+        return StoredRecord.newBuilder()
+                .setKey(TransactionKeys.encodeLinkKey(header.getCommitTime()).toByteString())
+                .setValue(TransactionLink.newBuilder()
+                        .setIsRestore(true)
+                        .setNonce(part.getCommandNonce())
+                        .addAllCounterpartDigests(part.getCounterpartDigestsList())
+                        .setGeneration(header.getGeneration())
+                        .setIncarnation(incarnation)
+                        .build()
+                        .toByteString())
+                .setVersion(header.getVersion())
+                .setExpiresAtMillis(header.getWatermarkMillis() + Limits.LINK_RETENTION_MILLIS)
+                .build();
+    }
+
     /** Returns the time up to which a restore or a seed has removed the customer's links, or 0. */
     long readHorizon(Digest digest) {
         return readLink(digest, HORIZON_KEY).getDecisionTime();
     }
 
-    boolean hasLink(Digest digest, TransactionLink expected) {
+    /** Returns whether the customer has applied its part of the transaction or the restore of {@code expected}. */
+    public boolean hasPart(Digest digest, TransactionLink expected) {
+        if (expected.getIsRestore()) {
+            StoredRecord history = store.getRecord(digest, SystemKeys.RESTORES);
+            return history != null
+                    && UndoneWrites.hasRestoreOfCommand(Slice.copyOf(history.getValue()), expected.getNonce());
+        }
         TransactionLink stored = readLink(digest, TransactionKeys.encodeLinkKey(expected.getDecisionTime()));
         return stored.getCounterpartDigestsCount() > 0 && stored.getNonce() == expected.getNonce();
     }
@@ -84,7 +112,9 @@ public final class LinkReader {
                     .clearIncarnation()
                     .setDecisionTime(page.getNextAfterTime())
                     .setIsFromOtherStay(isFromOtherStay));
-            return ++visitCount[0] < MAX_LINKS_PER_PAGE;
+            // The link of a restore counts as several, since it can have more counterparts than that of a transaction.
+            visitCount[0] += Math.max(1, Math.ceilDiv(link.getCounterpartDigestsCount(), MAX_DIGEST_HALVES_PER_PART));
+            return visitCount[0] < MAX_LINKS_PER_PAGE;
         });
         if (status == RecordStore.ScanStatus.COMPLETE && visitCount[0] < MAX_LINKS_PER_PAGE) {
             page.clearNextAfterTime();

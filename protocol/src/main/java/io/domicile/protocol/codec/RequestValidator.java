@@ -156,6 +156,11 @@ public final class RequestValidator {
                     FailureCode.FAILURE_CODE_TOO_LARGE,
                     "the restore has " + recordCount + " records; the limit is " + Limits.MAX_RESTORED_RECORDS);
         }
+        int halfCount = restore.getCounterpartDigestsCount();
+        if (halfCount % 2 != 0 || halfCount > 2 * Limits.MAX_RESTORE_COUNTERPARTS) {
+            return reportInvalid("counterpart_digests of a restore must have the halves of at most "
+                    + Limits.MAX_RESTORE_COUNTERPARTS + " digests");
+        }
         long byteCount = restore.getResultsList().stream()
                 .mapToLong(result -> result.getKey().size() + result.getValue().size())
                 .sum();

@@ -102,6 +102,18 @@ final class BackupScript {
 
     /** Returns the balance of {@code customer}, a resident of {@code eu}, to its value at {@code time}. */
     void restoreCustomer(Customer customer, long time) {
+        sendRestore(customer, createRestore(customer, time));
+    }
+
+    /** Like {@link #restoreCustomer} for a member of a group. Returns the last part, which the command sends once all members are restored. */
+    RestoreRecords.Builder startRestore(Customer customer, long time, long commandNonce) {
+        RestoreRecords.Builder part =
+                createRestore(customer, time).setCommandNonce(commandNonce).setHasMore(true);
+        long epoch = sendRestore(customer, part);
+        return part.clearOperations().clearExpectedVersion().clearHasMore().setPreviousEpoch(epoch);
+    }
+
+    private RestoreRecords.Builder createRestore(Customer customer, long time) {
         BackupCustomer copy = getAgent(EU).readCustomer(customer.digest(), time);
         Operation read = TransferScript.createRead(customer).getTransaction().getOperations(0);
         List<StoredRecord> records = BackupChecker.listUserRecords(copy).stream()
@@ -110,14 +122,19 @@ final class BackupScript {
         Operation.Builder operation = read.toBuilder()
                 .setType(records.isEmpty() ? OperationType.OPERATION_TYPE_DELETE : OperationType.OPERATION_TYPE_PUT);
         records.forEach(record -> operation.setValue(record.getValue()));
-        RestoreRecords.Builder restore = RestoreRecords.newBuilder()
+        return RestoreRecords.newBuilder()
                 .setCustomerId(customer.id())
                 .setExpectedVersion(transfers.getHeader(customer).getVersion())
                 .setRestoredVersion(copy.getVersion())
                 .addOperations(operation);
-        assertThat(script.await(script.startUnrecordedCall(
-                        customer.createRequest().setRestoreRecords(restore).build())))
-                .matches(Response::hasPlacement);
+    }
+
+    /** Returns the customer's epoch after {@code part}. */
+    long sendRestore(Customer customer, RestoreRecords.Builder part) {
+        Response response = script.await(script.startUnrecordedCall(
+                customer.createRequest().setRestoreRecords(part).build()));
+        assertThat(response).matches(Response::hasPlacement);
+        return response.getPlacement().getEpoch();
     }
 
     /** Stops all nodes and gives them empty disks. Returns the action to run once the jurisdiction has recovered. */

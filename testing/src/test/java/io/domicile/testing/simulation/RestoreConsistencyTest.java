@@ -1,23 +1,27 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.backup.RestoreAudit;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore from a backup names the customers without whom it would leave a part of a transaction, and no others. */
 class RestoreConsistencyTest {
+    private static final long COMMAND_NONCE = 7;
+
     @Test
     void namesCounterpartOfUndonePart() {
         BackupScript.run(backups -> {
@@ -174,46 +178,70 @@ class RestoreConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The restores of one command are separate changes",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferAfterInterruptedCommand() {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
             long time = backups.waitForRestorePoint(EU);
             transfers.pay(10, "");
             backups.waitForRestorePoint(EU);
+            assertThat(listCounterparts(backups, time)).containsExactly(transfers.payee.digest());
+
+            backups.startRestore(transfers.payer, time, COMMAND_NONCE);
+
+            assertThat(transfers.findTotal(EU)).isEmpty();
+            backups.waitForRestorePoint(EU);
+            assertThat(auditRestore(backups, time, transfers.payer))
+                    .as("a repeat for only the restored customer")
+                    .singleElement()
+                    .asString()
+                    .endsWith("with " + transfers.payee.id());
             assertThat(auditRestore(backups, time, transfers.payer, transfers.payee))
                     .isEmpty();
-
-            backups.restoreCustomer(transfers.payer, time);
-
-            checkTotal(transfers.findTotal(EU));
+            assertThat(listCounterparts(backups, time)).containsExactly(transfers.payee.digest());
         });
     }
 
-    @Test
-    @ExpectedToFail(value = "A restore leaves no link for the search", withExceptions = KnownBugException.class)
-    void servesNoHalfTransferAfterRecoveryHasLostOneRestore() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesNoHalfTransferAfterRecoveryHasLostOneRestore(boolean losesRestore) {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
             FaultScript script = backups.script;
             long time = backups.waitForRestorePoint(EU);
             transfers.pay(10, "");
             backups.waitForRestorePoint(EU);
-            List<SimulatedDisk.Snapshot> copies = RegionRecoveryTest.takeSnapshots(script, EU);
-            backups.restoreCustomer(transfers.payer, time);
-            backups.restoreCustomer(transfers.payee, time);
+            List<SimulatedDisk.Snapshot> earlierCopies = RegionRecoveryTest.takeSnapshots(script, EU);
+            RestoreRecords.Builder payerPart = backups.startRestore(transfers.payer, time, COMMAND_NONCE);
+            RestoreRecords.Builder payeePart = backups.startRestore(transfers.payee, time, COMMAND_NONCE);
+            backups.sendRestore(
+                    transfers.payer,
+                    payerPart.addAllCounterpartDigests(Digest.splitHalves(List.of(transfers.payee.digest()))));
+            backups.sendRestore(
+                    transfers.payee,
+                    payeePart.addAllCounterpartDigests(Digest.splitHalves(List.of(transfers.payer.digest()))));
+            backups.waitForRestorePoint(EU);
+            List<SimulatedDisk.Snapshot> copies =
+                    losesRestore ? earlierCopies : RegionRecoveryTest.takeSnapshots(script, EU);
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
 
             script.recoverJurisdiction(EU, RegionRecoveryTest.restoreSnapshots(script, EU, copies, true));
 
-            checkTotal(transfers.findTotal(US));
+            assertThat(transfers.findTotal(US))
+                    .isEqualTo(losesRestore ? Optional.empty() : Optional.of(TransferScript.INITIAL_BALANCE));
         });
     }
 
-    private static void checkTotal(Optional<Long> total) {
-        checkPromise(() -> assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+    /** Returns the payer's counterparts in a restore of both customers. */
+    private static Set<Digest> listCounterparts(BackupScript backups, long time) {
+        SimulatedBackupAgent agent = backups.getAgent(EU);
+        Digest payer = backups.transfers.payer.digest();
+        return new RestoreAudit(
+                        agent.createPageSource(),
+                        time,
+                        readBounds(backups),
+                        Set.of(payer, backups.transfers.payee.digest()))
+                .auditCustomer(agent.readCustomer(payer, time))
+                .counterparts();
     }
 
     private static RestoreAudit.Bounds readBounds(BackupScript backups) {
