@@ -19,4 +19,8 @@ that 0.4.0 has founded. A founder waits for their answers, and needs `founding-c
 precedes the first exchange of maps. `node add` now deletes the marker `first-start` of the jurisdiction's nodes from the cluster directory, so a node that is installed from there founds nothing
 (`HostIT.additionOfNodeEndsBootstrapFromTheClusterDirectory`). Rewriting their `cluster.json` was rejected, since nodes of 0.4.0 may run from those files.
 
-**Still open.** An older copy of the files keeps the marker. Waiting for an exchange of maps would cover it only while an added node runs, and is untried.
+**Older copies of the files.** They keep the marker. So in a cluster of one jurisdiction, every node exchanges maps with the oldest node of its region each second, and a node
+that could found a partition admits no peer's link in its first 4 s. By then it has the newer map, whose added nodes are witnesses. `GrownClusterBootstrapIT` got 404 without this.
+It costs a new cluster 4 s, and one handshake per second for each further node of a region.
+
+**Limit.** If no added node runs or can reach the first ones in those seconds, their files and messages are those of a new cluster. Only a mandatory founding command could tell them apart.

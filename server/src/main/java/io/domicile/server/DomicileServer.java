@@ -80,6 +80,7 @@ public final class DomicileServer implements AutoCloseable {
 
     private final NodeSetup setup;
     private final DataDirectory directory;
+    private final boolean startsUntrusted;
     private final TopologyHolder holder;
     private final Topology.Node listenAddress;
     private final NodeTls tls;
@@ -104,6 +105,9 @@ public final class DomicileServer implements AutoCloseable {
     /** Until it completes, the node admits no user, because its disk may lack revocations. */
     private final CompletableFuture<Void> firstMapExchange = new CompletableFuture<>();
 
+    /** Until it completes, the node admits no link of a peer, so it takes no part in a founding. */
+    private final CompletableFuture<Void> mapDiscovery = new CompletableFuture<>();
+
     /** Until it completes, the node refuses customer requests, which would otherwise commit when a peer returns. */
     private final CompletableFuture<Void> appliedRevocations;
 
@@ -123,6 +127,7 @@ public final class DomicileServer implements AutoCloseable {
         this.auditLog = auditLog;
         this.setup = setup;
         this.directory = directory;
+        this.startsUntrusted = directory.isUntrusted();
         this.holder = holder;
         this.listenAddress = setup.getListenAddress(holder.getTopology());
         this.tls = setup.certificates.getTls();
@@ -259,7 +264,7 @@ public final class DomicileServer implements AutoCloseable {
     private void startShards() throws IOException {
         setup.cpuPinner.start(setup.topology.shardCount());
         LOG.info("Opening {} shards of {}", setup.topology.shardCount(), setup.config.dataDirectory());
-        if (directory.isUntrusted()) {
+        if (startsUntrusted) {
             LOG.warn("The disk is new or may be an old copy: the node recovers from both peers before it serves");
             WarmUpThread.prepareRebuild();
         }
@@ -351,6 +356,7 @@ public final class DomicileServer implements AutoCloseable {
                 tls.local(),
                 limits.handshakes(),
                 (shard, connection) -> shard.acceptLocalConnection(connection, limits));
+        startMapDiscovery();
         bindBorderPort();
         ClientCatalogStore catalogStore = new ClientCatalogStore(client);
         AdminService admin = new AdminService(client, catalogStore, holder, auditLog);
@@ -382,6 +388,20 @@ public final class DomicileServer implements AutoCloseable {
                 catalogStore,
                 new NodeCatalogHost(holder, monitor, setup.config.dataDirectory(), List.copyOf(shards)),
                 new ProcessMeter(setup.config.dataDirectory()));
+    }
+
+    /** A possible founder of an only jurisdiction first waits for the map of any added node, which is then its witness. */
+    @SuppressWarnings("FutureReturnValueIgnored") // It returns mapDiscovery.
+    private void startMapDiscovery() {
+        List<Topology.Jurisdiction> maps = holder.getTopology().jurisdictions();
+        if (maps.size() == 1
+                && maps.getFirst().version() == 0
+                && !startsUntrusted
+                && shards.stream().noneMatch(ShardRunner::hasTrustedReplica)) {
+            mapDiscovery.completeOnTimeout(null, MapGossip.MAP_DISCOVERY_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            mapDiscovery.complete(null);
+        }
     }
 
     private Optional<String> findUnfinishedStartupStep(List<ShardStatus> statuses) {
@@ -472,10 +492,12 @@ public final class DomicileServer implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // Only a stopped loop can fail it.
     private void admitConnection(Connection connection, Runnable activation) {
         ShardRunner shard = shards.get(connection.getHello().getShardIndex());
-        if (firstMapExchange.isDone() || connection.getPeer().role() == Role.NODE) {
+        CompletableFuture<Void> precondition =
+                connection.getPeer().role() == Role.NODE ? mapDiscovery : firstMapExchange;
+        if (precondition.isDone()) {
             shard.admitConnection(connection, activation);
         } else {
-            firstMapExchange.thenRunAsync(() -> shard.admitConnection(connection, activation), shard.getLoop());
+            precondition.thenRunAsync(() -> shard.admitConnection(connection, activation), shard.getLoop());
         }
     }
 

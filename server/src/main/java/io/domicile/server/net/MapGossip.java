@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,10 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A later round repeats a failed exchange.
 public final class MapGossip {
+    /** A node receives the map of a running, younger node of its region within this time. See {@link #notifyOldestNode}. */
+    public static final long MAP_DISCOVERY_MILLIS = 4_000;
+
+    private static final long OLDEST_NODE_INTERVAL_SECONDS = 1;
     private static final long ROUND_INTERVAL_SECONDS = 5;
     private static final int FANOUT_AFTER_CHANGE = 2;
     private static final int REVOCATION_SOURCES_PER_REGION = 2;
@@ -70,6 +75,7 @@ public final class MapGossip {
     /** Runs a round now, and then periodically until the loop stops. */
     public void start() {
         loop.scheduleWithFixedDelay(() -> runRound(1), 0, ROUND_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        loop.scheduleWithFixedDelay(this::notifyOldestNode, 0, OLDEST_NODE_INTERVAL_SECONDS, TimeUnit.SECONDS);
         runOnLoop(this::retryLocalExchanges);
         runOnLoop(this::repeatRoundsUntilVerified);
     }
@@ -163,6 +169,22 @@ public final class MapGossip {
                 .regions()
                 .forEach(region -> selectSources(region).forEach(node -> requestExchange(node.id())));
         loop.schedule(this::retryLocalExchanges, LOCAL_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * An only jurisdiction has no witnesses abroad. If its first nodes are bootstrapped again, only the added ones remember them,
+     * and the first map does not list those. The exchange does not wait for an earlier one, which a silent machine delays.
+     */
+    private void notifyOldestNode() {
+        Topology topology = source.getTopology();
+        if (topology.jurisdictions().size() == 1) {
+            topology.jurisdictions().getFirst().regions().get(regionIndex).nodes().stream()
+                    .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                    .min(Comparator.comparingInt(Topology.Node::id))
+                    .filter(node ->
+                            !node.name().equals(tls.local().getIdentity().name()))
+                    .ifPresent(node -> exchangeMaps(node.id()));
+        }
     }
 
     private void repeatRoundsUntilVerified() {
