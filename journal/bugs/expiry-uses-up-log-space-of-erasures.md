@@ -10,6 +10,7 @@
 
 **Cost.** The sweeper deletes fewer records on full disks, and can halve the 8 MiB that erasures had in 0.4.0.
 
-**Open.** As in 0.4.0, a request that reads expired records deletes them down to the reserve. A higher threshold would make those reads fail earlier.
+**Reads.** A request that read expired records still deleted them down to the reserve, as in 0.4.0. That now stops at 14 MiB, so such reads fail earlier. An optional
+field of heartbeat replies reports it.
 
-**Test.** `FullDiskCleanupTest.expiryLeavesLogSpaceForErasure` failed without the fix.
+**Tests.** In `FullDiskCleanupTest`, `expiryLeavesLogSpaceForErasure` and `readsOfExpiredRecordsLeaveLogSpaceForErasure` failed without their fixes.

@@ -4,18 +4,22 @@ package io.domicile.storage;
 public enum LogPriority {
     /** What an idle shard writes too. */
     PERIODIC(0),
+    /** A large part of a transaction across customers, which needs its size again to release its lock. */
+    LARGE_PART(0),
     /** The deletion of expired records that no request waits for. It frees no space before a checkpoint. */
     EXPIRY(0),
+    /** The deletion of expired records that a request waits for. Heartbeats report it in a field of its own. */
+    REQUESTED_EXPIRY(1),
     /** The start of an erasure. */
     ERASURE(1),
     /** A write that a leader has admitted, or the end of an erasure or a move. It stops at the log's reserve. */
     ADMITTED_CHANGE(2),
-    /** Also a small change that releases a lock. */
+    /** Also a change that releases a lock. It may use the space of {@link WriteAheadLog#addIntentBytes}. */
     CATALOG_EDIT(3),
     /** Votes, starts and checkpoints. */
     CONTROL(4);
 
-    /** It is part of the wire format. No peer checks for {@link #PERIODIC}, so {@link #EXPIRY} shares its level. */
+    /** It is part of the wire format. Later priorities share the levels of release 0.4.0. */
     public final int level;
 
     LogPriority(int level) {

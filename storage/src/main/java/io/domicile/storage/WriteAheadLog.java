@@ -155,6 +155,15 @@ public interface WriteAheadLog extends AutoCloseable {
      */
     boolean reserveSpace(long recordBytes);
 
+    /**
+     * Changes the space that is preallocated for the commits of open intents by {@code deltaBytes}, which can be negative. Priorities
+     * below {@link LogPriority#CATALOG_EDIT} do not use that space.
+     */
+    void addIntentBytes(long deltaBytes);
+
+    /** Returns whether {@code recordBytes}, or three quarters of the usual headroom, are preallocated beyond all reserved space. */
+    boolean hasHeadroomFor(long recordBytes);
+
     /** Releases resources without making anything durable. */
     @Override
     void close();

@@ -109,7 +109,7 @@ public final class RecordExpirer {
                 && !customer.isLockedForWrites()
                 && !customer.isAtVersionLimit()
                 && !Floors.isVersionRangeExhausted(customer.getNextHeader().getVersion())
-                && customer.admitsChange(LogPriority.ADMITTED_CHANGE);
+                && customer.admitsChange(LogPriority.REQUESTED_EXPIRY);
     }
 
     /**

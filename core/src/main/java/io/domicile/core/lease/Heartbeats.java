@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.Heartbeat;
 import io.domicile.protocol.wire.HeartbeatReply;
 import io.domicile.protocol.wire.PeerFrameOrBuilder;
 import io.domicile.protocol.wire.RejectionReason;
+import io.domicile.storage.LogPriority;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -302,6 +303,7 @@ public final class Heartbeats {
                 .setHasSlowCheckpoints(health.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setStartupMillis(health.getStartupMillis())
+                .setRefusesRequestedExpiry(!health.hasLogSpaceFor(LogPriority.REQUESTED_EXPIRY))
                 .setMinLogPriority(health.getMinLogPriority().level);
         if (incarnations.getSearch().getIncarnation() > 0) {
             reply.setSearch(incarnations.getSearch());

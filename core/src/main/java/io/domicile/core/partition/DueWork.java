@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,15 @@ public final class DueWork implements ApplySubscriber {
     /** By home: the last result of {@link #pollDueCustomers}. */
     private final @Nullable Key[] polledKeys = new Key[Topology.REGION_COUNT];
 
-    DueWork() {}
+    private final LongConsumer reservationListener;
+
+    /** The sum of {@code Intent.reserved_bytes}. */
+    private long reservedBytes;
+
+    /** {@code reservationListener} receives each change of the log space that the intents reserve. */
+    DueWork(LongConsumer reservationListener) {
+        this.reservationListener = reservationListener;
+    }
 
     /** Returns whether {@code dueTime} has passed at {@code time}, or is from before the clocks were set back. */
     public static boolean isDue(long dueTime, long time) {
@@ -135,7 +144,25 @@ public final class DueWork implements ApplySubscriber {
         }
     }
 
+    /** Releases the log space of all intents, when the replica closes. */
+    void releaseReservations() {
+        addReservedBytes(-reservedBytes);
+    }
+
+    private void addReservedBytes(long deltaBytes) {
+        if (deltaBytes != 0) {
+            reservedBytes += deltaBytes;
+            reservationListener.accept(deltaBytes);
+        }
+    }
+
+    private static long getReservedBytes(HeaderView header) {
+        Work work = header.getWork();
+        return work == null ? 0 : work.getIntent().getReservedBytes();
+    }
+
     private void replaceWork(Digest digest, HeaderView previous, HeaderView header) {
+        addReservedBytes(getReservedBytes(header) - getReservedBytes(previous));
         int slot = (int) digest.low() & (SLOT_COUNT - 1);
         RecentWork occupant = slots[slot];
         Work previousWork = previous.getWork();

@@ -34,7 +34,7 @@ public final class Partition {
     private final List<RaftGroup> groups = new ArrayList<>();
     private final PartitionApplier applier;
     private final PartitionLogs logs;
-    private final DueWork dueWork = new DueWork();
+    private final DueWork dueWork;
     private final TransactionDrains drains;
     private final ClosedTimes closedTimes = new ClosedTimes(this);
     private final EntryFilter entryFilter;
@@ -92,6 +92,7 @@ public final class Partition {
         gapCopies = new GapCopies(clock, groups, applier.getHeldChanges());
         holderCheck = new HolderCheck(groups, replicas);
         applier.addSubscriber(new ShardSubscriber(groups, listener));
+        dueWork = new DueWork(health::addIntentBytes);
         applier.addSubscriber(dueWork);
     }
 

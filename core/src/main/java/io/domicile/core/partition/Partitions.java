@@ -224,6 +224,7 @@ public final class Partitions implements HostedGroups {
         partitions.remove(partition);
         groups.removeAll(partition.getGroups());
         activity.removePartition(partition);
+        partition.getDueWork().releaseReservations();
         recordLayoutChange();
     }
 

@@ -213,7 +213,8 @@ public final class Peer {
     }
 
     public boolean hasLogSpaceFor(LogPriority priority) {
-        return priority.level >= lastReply.getMinLogPriority();
+        return priority.level >= lastReply.getMinLogPriority()
+                && !(priority == LogPriority.REQUESTED_EXPIRY && lastReply.getRefusesRequestedExpiry());
     }
 
     /** Notes that the disk of this session has already received data for {@code replica}. */

@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.partition.LargePartLimiter;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -57,6 +58,9 @@ final class WriteExecutor {
             .build();
     private static final Response LOST_STATE =
             Failures.createUnavailable("the leader changed during the request").build();
+    private static final Response NO_LOG_SPACE = Failures.createUnavailable(
+                    "too few replicas have free disk space for a large part")
+            .build();
     private static final Response DRAINING = Failures.create(
                     FailureCode.FAILURE_CODE_MOVING, "the customer is about to be moved or erased")
             .build();
@@ -74,6 +78,7 @@ final class WriteExecutor {
     private final PlacementCommands placements;
     private final RestoreCommand restores;
     private final PartExecutor parts;
+    private final LargePartLimiter largeParts;
     private final ResponseWriter responses;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final HeaderView header = new HeaderView();
@@ -101,6 +106,7 @@ final class WriteExecutor {
         this.deduplicator = deduplicator;
         this.placements = placements;
         this.responses = responses;
+        largeParts = new LargePartLimiter(health);
         restores = new RestoreCommand(
                 localShard, incarnations, counters, store, placements, deduplicator.computeKeyRetentionMillis());
     }
@@ -299,10 +305,41 @@ final class WriteExecutor {
         if (failure != null) {
             reportFailure(customer, request, failure, response, responder);
         } else if (!tryShedResult(request, response, responder)) {
+            long partBytes = estimatePartBytes(request, response);
+            boolean isLarge = partBytes > LargePartLimiter.MAX_SMALL_PART_BYTES;
+            if (isLarge && !admitLargePart(customer, request, partBytes, response, responder)) {
+                return;
+            }
             header.setFirstDeadlineMillis(evaluator.getFirstDeadlineMillis());
             parts.updateHeader(customer, part, version, header);
             proposePart(customer, request, response, responder);
+            if (isLarge) {
+                largeParts.trackProposal(customer, partBytes);
+            }
         }
+    }
+
+    /** Returns the size of the evaluated mutations, and of the result if the part stores it. */
+    private long estimatePartBytes(RequestView request, ProtoWriter response) {
+        long byteCount = Deduplicator.usesKey(request) ? response.getLength() : 0;
+        for (int index = 0; index < evaluator.getMutationCount(); index++) {
+            RecordView mutation = evaluator.getMutation(index);
+            byteCount += mutation.getKey().getLength() + mutation.getValue().getLength();
+        }
+        return byteCount;
+    }
+
+    /** Returns false if it has refused the part, or the part must wait. */
+    private boolean admitLargePart(
+            OwnedCustomer customer, RequestView request, long partBytes, ProtoWriter response, Responder responder) {
+        if (!customer.admitsChange(LogPriority.LARGE_PART)) {
+            responses.discardResponse();
+            responses.markResidence(customer.getPlacement());
+            shedRequest(request, NO_LOG_SPACE, response, responder);
+            return false;
+        }
+        awaitsLock = !largeParts.tryAdmitPart(customer, partBytes);
+        return !awaitsLock;
     }
 
     private void proposePart(OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
@@ -317,6 +354,7 @@ final class WriteExecutor {
         TransactionPart part = request.getPart();
         if (part.hasPrepare()) {
             deduplicator.addPreparedMarker(part, mutations);
+            parts.reserveLogSpace(customer, header);
         } else {
             deduplicator.addMarker(part, request.hasMutation(), header, mutations);
         }

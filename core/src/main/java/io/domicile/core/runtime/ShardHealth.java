@@ -112,6 +112,15 @@ public final class ShardHealth {
         return log.hasSpaceFor(priority);
     }
 
+    public boolean hasLogHeadroomFor(long recordBytes) {
+        return log.hasHeadroomFor(recordBytes);
+    }
+
+    /** See {@link WriteAheadLog#addIntentBytes}. */
+    public void addIntentBytes(long deltaBytes) {
+        log.addIntentBytes(deltaBytes);
+    }
+
     public LogPriority getMinLogPriority() {
         return log.getMinPriority();
     }

@@ -7,6 +7,7 @@ import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Completion;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.LargePartLimiter;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -52,9 +53,6 @@ import org.jspecify.annotations.Nullable;
  * once the state that it saw is committed.
  */
 public final class ControlExecutor {
-    /** The commit of a larger intent does not use the log's reserve, which revocations need too. */
-    private static final int MAX_RESERVE_INTENT_BYTES = 2 << 10;
-
     private final LocalShard localShard;
     private final Counters counters;
     private final RecordStore store;
@@ -201,7 +199,9 @@ public final class ControlExecutor {
         boolean isCommitted = resolve.getDecisionTime() != 0;
         boolean needsPart = isCommitted && Customers.isResident(customer.getPlacement());
         if (needsPart && customer.readLatestRecord(intentKey, record)) {
-            if (record.getValue().getLength() > MAX_RESERVE_INTENT_BYTES
+            // A large part from before feature level 2 must not use the log's reserve, which revocations need too.
+            if (record.getValue().getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+                    && work.getIntent().getReservedBytes() == 0
                     && !customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
                 responder.accept(createLogRefusal());
                 return true;

@@ -1,5 +1,6 @@
 package io.domicile.core.transaction;
 
+import io.domicile.core.partition.LargePartLimiter;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -131,6 +132,16 @@ public final class PartExecutor {
     /** Returns the buffer for the mutations that a part applies when it commits. */
     public ProtoWriter getMutationWriter() {
         return intentWriter;
+    }
+
+    /** Makes every replica preallocate log space for the commit of the intent in {@code header}, if its mutations are large. */
+    public void reserveLogSpace(OwnedCustomer customer, HeaderView header) {
+        if (intentWriter.getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+                && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            Work.Builder work = Works.getWork(header).toBuilder();
+            work.getIntentBuilder().setReservedBytes(intentWriter.getLength());
+            Works.setWork(header, work, customer.getPartition().getHybridClock().getMedianTime());
+        }
     }
 
     /** Ends {@code change}, which has {@code header}, with the contents of {@link #getMutationWriter}. */

@@ -20,7 +20,7 @@ class DueWorkModelTest {
     @ValueSource(ints = {2, 40, 400})
     void agreesWithAScanOfAllHeaders(int customerCount) {
         SplittableRandom random = new SplittableRandom(customerCount);
-        DueWork index = new DueWork();
+        DueWork index = new DueWork(_ -> {});
         Map<Digest, CustomerHeader> headers = new HashMap<>();
         for (int step = 0; step < 5_000; step++) {
             int customer = random.nextInt(customerCount);

@@ -171,7 +171,7 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     private void startMaintenance() {
-        boolean needsSpace = getSpareBytes() < requestedBytes + settings.reserveBytes() + settings.headroomBytes();
+        boolean needsSpace = getHeadroomBytes() < requestedBytes + settings.headroomBytes();
         boolean allocatesFirst = stepYields && needsSpace && flushesUntilAllocation == 0;
         stepYields = false;
         if (needsSpace && shrinking) {
@@ -201,7 +201,7 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private void startAllocation() {
         long targetOffset = Math.max(log.getManifest().endOffset() + 1, estimateEndOffset());
-        long ordinaryBytes = settings.reserveBytes() + settings.headroomBytes();
+        long ordinaryBytes = settings.reserveBytes() + settings.headroomBytes() + log.getIntentSpaceBytes();
         long missingBytes = requestedBytes + ordinaryBytes - getSpareBytes();
         // Spare segments are never given back. So a reservation takes nothing unless all of it fits, and leaves as much
         // again for the store, which must save the same entries before the log can be truncated.
@@ -217,7 +217,7 @@ public final class SegmentedLog implements WriteAheadLog {
         LogStream.Roll roll = Objects.requireNonNull(stream.rollsByPosition.get(request.startPosition));
         LogMaintenance.Truncation target =
                 new LogMaintenance.Truncation(stream.index, roll.offset(), request.startPosition, request.erases);
-        long recycleLimitOffset = estimateEndOffset() + settings.maxSpareBytes();
+        long recycleLimitOffset = estimateEndOffset() + getMaxSpareBytes();
         submitStep(maintenance -> maintenance.continueTruncation(target, recycleLimitOffset), progress -> {
             truncatedBytes = roll.precedingBytes();
             scheduler.recordStep(BackgroundWork.LOG_MAINTENANCE, progress.zeroedBytes());
@@ -234,7 +234,7 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     private void startShrinkingStep() {
-        long recycleLimitOffset = estimateEndOffset() + requestedBytes + settings.maxSpareBytes();
+        long recycleLimitOffset = estimateEndOffset() + requestedBytes + getMaxSpareBytes();
         shrinking = false;
         submitStep(maintenance -> maintenance.continueShrinking(recycleLimitOffset), progress -> {
             scheduler.setDebt(BackgroundWork.LOG_SHRINKING, progress.debt());
@@ -400,17 +400,30 @@ public final class SegmentedLog implements WriteAheadLog {
         if (!allocationFailed) {
             return LogPriority.PERIODIC;
         }
-        long headroomBytes = getSpareBytes() - settings.reserveBytes();
-        if (headroomBytes > settings.headroomBytes() * 3 / 4) {
+        long headroomBytes = getHeadroomBytes();
+        if (headroomBytes > getAmpleHeadroomBytes()) {
             return LogPriority.PERIODIC;
         }
         if (headroomBytes > settings.headroomBytes() / 2) {
             return LogPriority.EXPIRY;
         }
+        if (headroomBytes > settings.headroomBytes() * 3 / 8) {
+            return LogPriority.REQUESTED_EXPIRY;
+        }
         if (headroomBytes > 0) {
             return headroomBytes > settings.headroomBytes() / 4 ? LogPriority.ERASURE : LogPriority.ADMITTED_CHANGE;
         }
-        return -headroomBytes < settings.reserveBytes() / 2 ? LogPriority.CATALOG_EDIT : LogPriority.CONTROL;
+        return getSpareBytes() > settings.reserveBytes() / 2 ? LogPriority.CATALOG_EDIT : LogPriority.CONTROL;
+    }
+
+    @Override
+    public void addIntentBytes(long deltaBytes) {
+        log.addIntentBytes(deltaBytes);
+    }
+
+    @Override
+    public boolean hasHeadroomFor(long recordBytes) {
+        return getHeadroomBytes() >= Math.min(recordBytes, getAmpleHeadroomBytes());
     }
 
     @Override
@@ -429,6 +442,18 @@ public final class SegmentedLog implements WriteAheadLog {
 
     private Manifest.StreamStart getStart() {
         return log.getManifest().starts().get(stream.index);
+    }
+
+    private long getHeadroomBytes() {
+        return getSpareBytes() - settings.reserveBytes() - log.getIntentSpaceBytes();
+    }
+
+    private long getAmpleHeadroomBytes() {
+        return settings.headroomBytes() * 3 / 4;
+    }
+
+    private long getMaxSpareBytes() {
+        return settings.maxSpareBytes() + log.getIntentSpaceBytes();
     }
 
     /** Returns the allocated space after the last appended record, which is negative while records wait for space. */

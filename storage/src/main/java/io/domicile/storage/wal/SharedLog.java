@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,6 +24,7 @@ public final class SharedLog implements AutoCloseable {
     private final SegmentFiles files;
     private final List<RecoveredStream> recoveredStreams;
     private final List<LogStream> streams = new ArrayList<>();
+    private final AtomicLong intentBytes = new AtomicLong();
     private final WriteFrontier frontier;
     private final Committer committer;
     private final CommitCycle commitCycle;
@@ -139,6 +141,15 @@ public final class SharedLog implements AutoCloseable {
 
     WorkQueue getReadQueue(int streamIndex) {
         return readQueuesByStream.computeIfAbsent(streamIndex, _ -> disk.openQueue("log-read"));
+    }
+
+    void addIntentBytes(long deltaBytes) {
+        intentBytes.addAndGet(deltaBytes);
+    }
+
+    /** Returns the space that the commits of the open intents of all streams will take. */
+    long getIntentSpaceBytes() {
+        return settings.getMaxEncodedBytes(intentBytes.get(), true);
     }
 
     int getStreamCount() {

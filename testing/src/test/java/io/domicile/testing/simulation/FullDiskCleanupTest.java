@@ -22,6 +22,9 @@ class FullDiskCleanupTest {
     private static final int OBSERVATION_MILLIS = 30_000;
     private static final int EXPIRING_RECORD_COUNT = 500;
 
+    /** It exceeds all the space that the log preallocates for other records. */
+    private static final int HUGE_PART_BYTES = 300_000;
+
     @Test
     void releasesLockOfDeadCoordinator() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
@@ -33,17 +36,44 @@ class FullDiskCleanupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No log space is reserved for the commit of an intent",
-            withExceptions = KnownBugException.class)
     void releasesLockOfLargeCommittedPart() {
         FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             Customer payee = script.neighbors.get(script.neighbors.size() - 2);
             Response read = readPayerOnFullDisks(script, payee, TransferScript.RESOLVE, 4_000);
 
-            KnownBugException.throwIf(
-                    read.getFailure().getDetail().contains("locked by a transaction"), "the payer is still locked");
+            assertThat(read.getFailure().getDetail()).isEmpty();
             assertThat(read).matches(Response::hasTransaction);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesLockOfPartThatExceedsLogHeadroom(boolean restartsNodes) {
+        FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            Customer payer = abandonHugePayment(script);
+            if (restartsNodes) {
+                script.cluster.listNodes(EU).forEach(node -> node.crash(/* losesPower= */ false));
+                script.waitUntilSettled();
+            }
+            FullDiskErasureTest.fillDisksAndEraseCustomers(script, script.cluster.listNodes(EU));
+
+            Response read = readAfterResolution(script, payer);
+
+            assertThat(read.getFailure().getDetail()).isEmpty();
+            assertThat(read.getTransaction().getResults(0).getValue().size()).isEqualTo(HUGE_PART_BYTES);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ordinary write can exceed the log's headroom", withExceptions = KnownBugException.class)
+    void releasesLockAfterWriteThatExceedsLogHeadroom() {
+        FaultScript.runWithNeighbors(FullDiskErasureTest.CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
+            Customer payer = abandonHugePayment(script);
+            FullDiskErasureTest.eraseCustomersOnFullDisks(script);
+
+            Response read = readAfterResolution(script, payer);
+
+            KnownBugException.throwIf(!read.hasTransaction(), read.getFailure().getDetail());
         });
     }
 
@@ -84,6 +114,51 @@ class FullDiskCleanupTest {
             assertThat(erasure.getFailure().getDetail()).isEmpty();
             assertThat(erasure).matches(Response::hasMove);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void readsOfExpiredRecordsLeaveLogSpaceForErasure(int fullNodeCount) {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            for (int index = 0; index < EXPIRING_RECORD_COUNT; index++) {
+                ExpirySteps.putRecord(script, "token" + index, "v", 20 + index / 10);
+            }
+            script.write(EU, "large", "v".repeat(200_000));
+            script.cluster
+                    .listNodes(EU)
+                    .reversed()
+                    .subList(0, fullNodeCount)
+                    .forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(3 * OBSERVATION_MILLIS);
+            long sweptCount = script.sumCounters(EU, "records_expired");
+            int index = EXPIRING_RECORD_COUNT;
+            do {
+                assertThat(--index).as("index of the next expired record").isNotNegative();
+            } while (ExpirySteps.sendRequest(script, script.createGet("token" + index))
+                    .hasTransaction());
+
+            Response erasure = script.await(FullDiskErasureTest.startErasure(script, script.neighbors.getFirst()));
+
+            assertThat(script.sumCounters(EU, "records_expired")).isGreaterThan(sweptCount);
+            assertThat(erasure.getFailure().getDetail()).isEmpty();
+            assertThat(erasure).matches(Response::hasMove);
+        });
+    }
+
+    /** Returns the payer, whose part is decided and not resolved. */
+    private static Customer abandonHugePayment(FaultScript script) {
+        List<Customer> parties = script.neighbors.reversed().subList(0, 2);
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = true);
+        abandonPayment(script, parties, TransferScript.RESOLVE, HUGE_PART_BYTES);
+        // A simulated log allocates only 8 KiB at a time.
+        script.runForMillis(10_000);
+        return parties.getFirst();
+    }
+
+    private static Response readAfterResolution(FaultScript script, Customer payer) {
+        script.cluster.nodes.forEach(node -> node.skipsWorkRounds = false);
+        script.runForMillis(OBSERVATION_MILLIS);
+        return ExpirySteps.sendRequest(script, createRequest(payer, OperationType.OPERATION_TYPE_GET, 0));
     }
 
     private static Response readPayerOnFullDisks(

@@ -176,6 +176,10 @@ class FullDiskErasureTest {
     private static void eraseCustomersOnFullDisks(FaultScript script, List<SimulatedNode> fullNodes) {
         // These unsaved changes need more space than the store has reserved.
         script.write(fullNodes.getFirst().machine.jurisdiction, "large", "v".repeat(200_000));
+        fillDisksAndEraseCustomers(script, fullNodes);
+    }
+
+    static void fillDisksAndEraseCustomers(FaultScript script, List<SimulatedNode> fullNodes) {
         fullNodes.forEach(node -> node.getDevice().disk.setCapacityBytes(0));
         for (Customer neighbor : script.neighbors) {
             startErasure(script, neighbor);

@@ -202,6 +202,16 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
+    public void addIntentBytes(long deltaBytes) {
+        delegate.addIntentBytes(deltaBytes);
+    }
+
+    @Override
+    public boolean hasHeadroomFor(long recordBytes) {
+        return delegate.hasHeadroomFor(recordBytes);
+    }
+
+    @Override
     public LogPriority getMinPriority() {
         return delegate.getMinPriority();
     }
