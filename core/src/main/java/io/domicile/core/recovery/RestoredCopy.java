@@ -53,6 +53,7 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
         }
         if (Quarantine.isDuplicate(resolved)
                 || (resolved.getArrivalAttempt() > knownAttempt && !provesDeparture())
+                || precedesCommittedCopy()
                 || precedesForeignBackup()) {
             Quarantine.removeReason(resolved, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
             Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
@@ -77,6 +78,20 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
         Move purge = Moves.find(header.getPlacement(), attempt);
         return header.getGeneration() < attempt
                 && (header.getPlacement().getAttempt() < attempt || (purge != null && Moves.isUndecided(purge)));
+    }
+
+    /**
+     * Returns whether these records are a prepared copy after which the source has served writes again, and has committed the same move with
+     * another copy. The version of a source that has recovered since proves no write.
+     */
+    private boolean precedesCommittedCopy() {
+        Location arrival = new Location(header.getGeneration(), jurisdiction);
+        return header.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED
+                && records.stream()
+                        .filter(record -> record.location().equals(arrival))
+                        .mapToLong(record -> record.summary().getVersion())
+                        .anyMatch(version -> version > header.getVersion()
+                                && Floors.getIncarnation(version) == Floors.getIncarnation(header.getVersion()));
     }
 
     /** Returns whether the records precede a move to this jurisdiction whose source may still have the later stay in its backup. */

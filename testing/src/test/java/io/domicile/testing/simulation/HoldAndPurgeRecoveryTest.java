@@ -135,7 +135,6 @@ class HoldAndPurgeRecoveryTest {
             int attempt = PurgeAndHoldTest.startPurge(script);
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
             RecoveryOperator operator = script.cluster.getRecoveryOperator(EU);
-            script.cluster.monitor.quarantine.hasLostPurge = precedesPurge;
             operator.purges.add(new MoveId(script.customer.digest(), attempt));
 
             recoverBackups(script, precedesPurge ? earlier : takeBackups(script).get(EU));

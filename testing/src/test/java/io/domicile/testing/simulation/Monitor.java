@@ -162,6 +162,7 @@ final class Monitor {
         }
         recoveredHistory.observeLoggedChange(machine, change);
         purges.ifPresent(checker -> checker.observeLoggedChange(change));
+        quarantine.observeLoggedChange(machine.jurisdiction, change);
         gaps.observeLoggedChange(machine.jurisdiction, change);
     }
 

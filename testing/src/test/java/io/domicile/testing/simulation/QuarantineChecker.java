@@ -7,6 +7,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
@@ -28,24 +29,28 @@ final class QuarantineChecker {
     private final Environment environment;
     private final Map<Key, State> states = new HashMap<>();
     private final Set<Key> orderedDuplicateErasures = new HashSet<>();
-    private final Set<Digest> orderedErasures = new HashSet<>();
+    private final Map<Key, UnprovenCopyEvidence> evidenceByKey = new HashMap<>();
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
     private final Set<Integer> recoveringJurisdictions = new HashSet<>();
-
-    /** The script gives a recovery the receipt of a purge that the restored disks precede. */
-    boolean hasLostPurge;
-
-    /** An agent abroad can have a later stay than the restored records. */
-    boolean hasBackupAgents;
+    private final Set<Integer> jurisdictionsWithAgents = new HashSet<>();
 
     QuarantineChecker(Environment environment) {
         this.environment = environment;
+    }
+
+    void observeBackupAgent(int jurisdiction) {
+        jurisdictionsWithAgents.add(jurisdiction);
     }
 
     void beginLoss(int jurisdiction) {
         lossCounts[jurisdiction]++;
         recoveringJurisdictions.add(jurisdiction);
         states.keySet().removeIf(key -> key.jurisdiction() == jurisdiction);
+        evidenceByKey.forEach((key, evidence) -> {
+            if (key.jurisdiction() == jurisdiction) {
+                evidence.observeLoss();
+            }
+        });
     }
 
     void endLoss(int jurisdiction) {
@@ -53,12 +58,14 @@ final class QuarantineChecker {
     }
 
     void observeCall(int jurisdiction, Request request) {
-        if (Requests.isErase(request)) {
-            orderedErasures.add(Requests.getDigest(request));
-        }
         if (request.hasEraseDuplicate()) {
             orderedDuplicateErasures.add(new Key(jurisdiction, Requests.getDigest(request)));
         }
+    }
+
+    void observeLoggedChange(int jurisdiction, LoggedChange change) {
+        getEvidence(new Key(jurisdiction, change.digest()))
+                .observeLoggedHeader(change.change().getHeader());
     }
 
     void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
@@ -71,6 +78,7 @@ final class QuarantineChecker {
         Placement placement = header.getPlacement();
         boolean hasSameReason = Quarantine.getReason(previous) == Quarantine.getReason(placement);
         states.put(key, new State(header, hasSameReason ? state.sinceMillis() : environment.events.getNowMillis()));
+        collectEvidence(key, header);
         for (QuarantineReason reason : placement.getQuarantineReasonsList()) {
             require(
                     isPossible(reason, key, header),
@@ -105,16 +113,39 @@ final class QuarantineChecker {
             require(
                     state == null
                             || state.sinceMillis() >= arrivalMillis
-                            || !Quarantine.isQuarantined(state.header().getPlacement()),
+                            || !Quarantine.isQuarantined(state.header().getPlacement())
+                            || resumesRestore(request, state.header().getPlacement()),
                     Invariant.QUARANTINE,
                     () -> machine + " serves quarantined customer " + Requests.getDigest(request));
         }
     }
 
-    /**
-     * After one loss, the intact jurisdictions prove every case. Records can be outside the history that the others know only if
-     * an earlier recovery of their own jurisdiction has discarded them. An erasure whose commit no disk shows is unproven too.
-     */
+    /** A repeated {@code backup restore} reads the records of a customer who has no other quarantine. */
+    private static boolean resumesRestore(Request request, Placement placement) {
+        return request.getScan().getReadsUnfinishedRestore()
+                && Quarantine.getReasons(placement)
+                        .equals(Set.of(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
+    }
+
+    private void collectEvidence(Key key, CustomerHeader header) {
+        getEvidence(key).observeLocalHeader(header);
+        for (Move move : header.getPlacement().getMovesList()) {
+            int destination = Scenario.JURISDICTIONS.indexOf(move.getDestinationJurisdiction());
+            if (!move.getInbound() && destination != key.jurisdiction()) {
+                UnprovenCopyEvidence evidence = getEvidence(new Key(destination, key.digest()));
+                evidence.observeArrival(header, move, jurisdictionsWithAgents.contains(key.jurisdiction()));
+                if (recoveringJurisdictions.contains(destination)) {
+                    evidence.observeLoss();
+                }
+            }
+        }
+    }
+
+    private UnprovenCopyEvidence getEvidence(Key key) {
+        return evidenceByKey.computeIfAbsent(key, _ -> new UnprovenCopyEvidence());
+    }
+
+    /** Records can be outside the history that the others know only if an earlier recovery of their own jurisdiction has discarded them. */
     private boolean isPossible(QuarantineReason reason, Key key, CustomerHeader header) {
         int jurisdiction = key.jurisdiction();
         return switch (reason) {
@@ -122,12 +153,9 @@ final class QuarantineChecker {
                 lossCounts[jurisdiction] > 0 && Arrays.stream(lossCounts).sum() > 1;
             case QUARANTINE_REASON_UNPROVEN_COPY ->
                 lossCounts[jurisdiction] > 0
-                        && (hasLostPurge
-                                || (hasBackupAgents
-                                        && header.getPlacement().getArrivalAttempt()
-                                                > Moves.getArrivalGeneration(header))
-                                || orderedErasures.contains(key.digest())
-                                || Arrays.stream(lossCounts).sum() > 1);
+                        && getEvidence(key)
+                                .justifiesQuarantine(
+                                        header, Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;

@@ -91,7 +91,7 @@ final class SimulatedBackupAgent {
                         random.nextLong(), environment.events::scheduleNanos, cluster.scenario.diskSettings()),
                 cluster.scenario.topology());
         cluster.monitor.residency.addBackupDevice(device);
-        cluster.monitor.quarantine.hasBackupAgents = true;
+        cluster.monitor.quarantine.observeBackupAgent(jurisdiction);
     }
 
     static Topology.Backup createBackup(Topology.Jurisdiction map, long retentionSeconds) {

@@ -1,0 +1,13 @@
+# A recovery serves a move's copy from before a thaw
+
+**Found by** the simulator's seeds with transfers beside recoveries, which a model wrote.
+
+**Symptom.** The destination of a move had a complete copy. The source's leader died before the commit, so its successor served the customer again, who received a transfer, and copied it once more.
+The destination was then recovered from disks with the first copy. It served the customer without the credit and listed nothing, and the source's agent erased its backup.
+
+**Cause.** Both copies have the move's attempt, so the first passed as the committed one. The transfer's other links are in the source, which the destination's search does not visit.
+
+**Fix.** The source's summary already has the version at the commit. A prepared copy with a lower one is quarantined as `unproven_copy`. The move then stays `erasing`, so `backup export --departed` has the later state if it was unfinished.
+No format changes. If the source has recovered since, its version proves no write, and the copy is served as before.
+
+**Test.** `ThawedMoveRecoveryTest` failed before. Without a write after the thaw, it requires that the customer is served.

@@ -1,0 +1,73 @@
+package io.domicile.testing.simulation;
+
+import io.domicile.core.customer.Moves;
+import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Residence;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The events of one customer that can justify its quarantine as {@code unproven_copy} in one jurisdiction. */
+final class UnprovenCopyEvidence {
+    /** The attempts of the committed moves to here whose sources' agents may still have the customer's history. */
+    private final Set<Integer> backedUpAttempts = new HashSet<>();
+
+    /** The highest of those that was unfinished during a loss. */
+    private int lastBackedUpAttempt;
+
+    /** The version of the first complete copy here, by the attempt of its move. */
+    private final Map<Integer, Long> preparedVersions = new HashMap<>();
+
+    /** The committed moves whose customer was written after that copy. */
+    private final Set<Integer> rewrittenAttempts = new HashSet<>();
+
+    private int lastArrivalAttempt;
+    private int lastPurgeAttempt;
+    private boolean wasDuplicate;
+    private boolean hasLoggedErasure;
+
+    void observeLoggedHeader(CustomerHeader header) {
+        hasLoggedErasure |= header.getPlacement().getErased();
+    }
+
+    void observeLocalHeader(CustomerHeader header) {
+        lastPurgeAttempt = Math.max(lastPurgeAttempt, header.getPlacement().getPurgeGeneration());
+        if (header.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED) {
+            preparedVersions.putIfAbsent(header.getGeneration(), header.getVersion());
+        }
+        wasDuplicate |= Quarantine.isDuplicate(header.getPlacement());
+    }
+
+    /** {@code move} is the record of a move to this jurisdiction in {@code sourceHeader}. */
+    void observeArrival(CustomerHeader sourceHeader, Move move, boolean sourceHasAgent) {
+        if (TrackedMove.isCommitted(move.getState())) {
+            lastArrivalAttempt = Math.max(lastArrivalAttempt, move.getAttempt());
+        }
+        if (move.getDecisionSequence() == sourceHeader.getSequence()
+                && sourceHeader.getVersion() > preparedVersions.getOrDefault(move.getAttempt(), Long.MAX_VALUE)) {
+            rewrittenAttempts.add(move.getAttempt());
+        }
+        if (sourceHasAgent && move.getState() == MoveState.MOVE_STATE_ERASING && !move.hasReceipt()) {
+            backedUpAttempts.add(move.getAttempt());
+        } else {
+            backedUpAttempts.remove(move.getAttempt());
+        }
+    }
+
+    /** The jurisdiction has lost state, and its recovery has not ended. */
+    void observeLoss() {
+        lastBackedUpAttempt = backedUpAttempts.stream().reduce(lastBackedUpAttempt, Math::max);
+    }
+
+    /** After one loss, the intact jurisdictions prove that the records of an earlier stay are those of the same customer. */
+    boolean justifiesQuarantine(CustomerHeader header, boolean followsSeveralLosses) {
+        return hasLoggedErasure
+                || rewrittenAttempts.contains(header.getGeneration())
+                || header.getGeneration() < Math.max(lastPurgeAttempt, lastBackedUpAttempt)
+                || (followsSeveralLosses && (wasDuplicate || Moves.getArrivalGeneration(header) < lastArrivalAttempt));
+    }
+}
