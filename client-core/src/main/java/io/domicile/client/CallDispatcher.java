@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads calls over the I/O threads, and owns their lifetime. Thread-safe. */
-final class CallDispatcher implements AutoCloseable {
+/** Spreads calls over the I/O threads, and owns their lifetime. Thread-safe. The simulator has a subclass. */
+class CallDispatcher implements AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final IoWorker[] workers;

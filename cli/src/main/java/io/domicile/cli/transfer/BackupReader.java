@@ -32,8 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads customers from the backup agent of the jurisdiction in which each resides. Thread-safe. */
-final class BackupReader implements AutoCloseable {
+/** Reads customers from the backup agent of the jurisdiction in which each resides. Thread-safe. The simulator has a subclass. */
+class BackupReader implements AutoCloseable {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
     /**

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -87,7 +88,28 @@ public final class BackupRestorer {
 
     /** What the steps of one command share. */
     private record Context(
-            Router router, BackupReader reader, PartialRestoreCheck check, RestoreGroup group, int customerCount) {}
+            StepRunner runner, BackupReader reader, PartialRestoreCheck check, RestoreGroup group, int customerCount) {}
+
+    /** Provides the clients and the threads of the customers' steps. The simulator has its own. */
+    interface StepRunner {
+        <T> T routeClient(String customerId, Function<DomicileClient, T> step);
+
+        <T, R> List<R> runSteps(Collection<T> inputs, Function<T, R> step);
+    }
+
+    private record ConcurrentRunner(Router router) implements StepRunner {
+        @Override
+        public <T> T routeClient(String customerId, Function<DomicileClient, T> step) {
+            return router.routeClient(customerId, step);
+        }
+
+        @Override
+        public <T, R> List<R> runSteps(Collection<T> inputs, Function<T, R> step) {
+            return inputs.stream()
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_CUSTOMER_COUNT, step))
+                    .toList();
+        }
+    }
 
     private interface Step {
         RestorePlan.Effect runStep(RestorePlan plan, BackupReader.State backup, @Nullable Long version)
@@ -103,40 +125,44 @@ public final class BackupRestorer {
                         router, console, selection.getAgentName(), time, true, BackupReader.DepartedStates.NONE)) {
             // Otherwise the fastest of the concurrent previews would select the jurisdiction.
             customerIds.forEach(id -> router.selectJurisdiction(Router.getIssuer(id)));
-            Context context = new Context(
-                    router,
-                    reader,
-                    new PartialRestoreCheck(reader, customerIds, console::printProgress),
-                    new RestoreGroup(new SecureRandom(), acceptsPartialTransactions),
-                    customerIds.size());
-            List<Outcome> previews = runConcurrently(
-                    customerIds,
-                    id -> runStep(context, id, PREVIEWED, (plan, backup, version) -> {
-                        requireVersion(requiredVersion == null || requiredVersion.equals(version));
-                        return plan.previewRestore(backup);
-                    }));
-            if (isDryRun || previews.stream().anyMatch(outcome -> outcome.error() != null)) {
-                printOutcomes(console, previews, "; nothing was changed");
-                return;
-            }
-            if (!confirmation.isConfirmed()) {
-                console.printProgress(formatOutcomes(previews).toString());
-            }
-            confirmation.requireConfirmation(describeEffects(previews));
-            List<Outcome> outcomes = runConcurrently(previews, preview -> applyRestore(context, preview));
-            if (outcomes.stream()
-                    .noneMatch(outcome -> outcome.error() != null && context.group.isMember(outcome.customer()))) {
-                outcomes = runConcurrently(outcomes, outcome -> finishRestore(context, outcome));
-            }
-            long unfinishedCount =
-                    outcomes.stream().filter(Outcome::isUnfinished).count();
-            printOutcomes(
-                    console,
-                    outcomes,
-                    unfinishedCount > 0
-                            ? "; " + unfinishedCount + " unfinished customers are refused until the command is repeated"
-                            : "");
+            restoreCustomers(console, customerIds, new ConcurrentRunner(router), reader, new SecureRandom());
         }
+    }
+
+    void restoreCustomers(
+            Console console, Set<String> customerIds, StepRunner runner, BackupReader reader, RandomGenerator random) {
+        Context context = new Context(
+                runner,
+                reader,
+                new PartialRestoreCheck(reader, customerIds, console::printProgress),
+                new RestoreGroup(random, acceptsPartialTransactions),
+                customerIds.size());
+        List<Outcome> previews = runner.runSteps(
+                customerIds,
+                id -> runStep(context, id, PREVIEWED, (plan, backup, version) -> {
+                    requireVersion(requiredVersion == null || requiredVersion.equals(version));
+                    return plan.previewRestore(backup);
+                }));
+        if (isDryRun || previews.stream().anyMatch(outcome -> outcome.error() != null)) {
+            printOutcomes(console, previews, "; nothing was changed");
+            return;
+        }
+        if (!confirmation.isConfirmed()) {
+            console.printProgress(formatOutcomes(previews).toString());
+        }
+        confirmation.requireConfirmation(describeEffects(previews));
+        List<Outcome> outcomes = runner.runSteps(previews, preview -> applyRestore(context, preview));
+        if (outcomes.stream()
+                .noneMatch(outcome -> outcome.error() != null && context.group.isMember(outcome.customer()))) {
+            outcomes = runner.runSteps(outcomes, outcome -> finishRestore(context, outcome));
+        }
+        long unfinishedCount = outcomes.stream().filter(Outcome::isUnfinished).count();
+        printOutcomes(
+                console,
+                outcomes,
+                unfinishedCount > 0
+                        ? "; " + unfinishedCount + " unfinished customers are refused until the command is repeated"
+                        : "");
     }
 
     private static Outcome finishRestore(Context context, Outcome outcome) {
@@ -145,7 +171,7 @@ public final class BackupRestorer {
         }
         String customerId = outcome.customer();
         try {
-            return context.router.routeClient(customerId, client -> {
+            return context.runner.routeClient(customerId, client -> {
                 context.group.finishRestore(client, customerId);
                 String state = Objects.requireNonNull(outcome.effect()).changesNothing() ? "unchanged" : "restored";
                 return new Outcome(customerId, state, outcome.effect(), outcome.partialTransactions(), null);
@@ -183,7 +209,7 @@ public final class BackupRestorer {
 
     private Outcome runStep(Context context, String customerId, String state, Step step) {
         try {
-            return context.router.routeClient(
+            return context.runner.routeClient(
                     customerId, client -> runAtHome(client, context, customerId, state, step));
         } catch (CommandException | DomicileException | UncheckedIOException e) {
             return Outcome.createFailure(customerId, e);
@@ -257,12 +283,6 @@ public final class BackupRestorer {
         if (!hasVersion) {
             throw new DomicileException(ErrorCode.CONDITION_FAILED, "the customer has changed since the preview");
         }
-    }
-
-    private static <T> List<Outcome> runConcurrently(Collection<T> inputs, Function<T, Outcome> action) {
-        return inputs.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_CUSTOMER_COUNT, action))
-                .toList();
     }
 
     private static String describeEffects(List<Outcome> previews) {

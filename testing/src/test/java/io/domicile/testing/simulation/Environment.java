@@ -24,8 +24,11 @@ final class Environment {
     /** Each of the million seeds from here on draws all features at once, with values and deadlines near their limits. */
     static final long FIRST_COMBINED_SEED = 1_000_001;
 
-    /** From here on, the seeds are like the first ones, in a cluster that has not run {@code upgrade finalize}. */
+    /** The million seeds from here on are like the first ones, in a cluster that has not run {@code upgrade finalize}. */
     static final long FIRST_UNFINALIZED_SEED = 2_000_001;
+
+    /** From here on, each seed is a {@link LedgerSimulation}. */
+    static final long FIRST_LEDGER_SEED = 3_000_001;
 
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -49,6 +52,10 @@ final class Environment {
 
     boolean combinesFeatures() {
         return seed >= FIRST_COMBINED_SEED && seed < FIRST_UNFINALIZED_SEED;
+    }
+
+    boolean runsLedger() {
+        return seed >= FIRST_LEDGER_SEED;
     }
 
     int getFeatureLevel() {

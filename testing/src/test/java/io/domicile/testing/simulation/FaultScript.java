@@ -47,6 +47,7 @@ final class FaultScript {
     static final int PARTITION_COUNT = 6;
 
     private static final int TIMEOUT_MILLIS = 90_000;
+    private static final int POLL_MILLIS = 2;
 
     final Customer customer;
     final Cluster cluster;
@@ -54,10 +55,22 @@ final class FaultScript {
     /** Further customers, in consecutive partitions from that of {@link #customer} on. */
     final List<Customer> neighbors;
 
-    private final Environment environment = new Environment(1, TraceLevel.NONE, System.out);
-    final Recorder recorder = new Recorder(environment);
+    private final Environment environment;
+    final Recorder recorder;
     private final List<Runnable> linkRepairs = new ArrayList<>();
     private long lastRequestIdMillis;
+
+    /** Each poll of {@link #waitUntilSettled} reads the status of every shard. */
+    int settlePollMillis = POLL_MILLIS;
+
+    /** Drives a cluster that a seed has drawn. */
+    FaultScript(Cluster cluster, Recorder recorder) {
+        this.cluster = cluster;
+        this.recorder = recorder;
+        environment = cluster.environment;
+        customer = cluster.monitor.customers.getFirst();
+        neighbors = cluster.monitor.customers.stream().skip(1).toList();
+    }
 
     private FaultScript(Topology topology, ShardSettings settings, List<Integer> growingJurisdictions) {
         this(topology, settings, growingJurisdictions, 0);
@@ -65,6 +78,8 @@ final class FaultScript {
 
     private FaultScript(
             Topology topology, ShardSettings settings, List<Integer> growingJurisdictions, int neighborCount) {
+        environment = new Environment(1, TraceLevel.NONE, System.out);
+        recorder = new Recorder(environment);
         SplittableRandom random = environment.createRandom("customers");
         customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
@@ -238,23 +253,29 @@ final class FaultScript {
     }
 
     void waitUntil(BooleanSupplier condition) {
+        waitUntil(POLL_MILLIS, condition);
+    }
+
+    private void waitUntil(int pollMillis, BooleanSupplier condition) {
         long deadlineMillis = getNowMillis() + TIMEOUT_MILLIS;
         while (!condition.getAsBoolean()) {
             assertThat(getNowMillis()).as("simulated time").isLessThan(deadlineMillis);
-            runForMillis(2);
+            runForMillis(pollMillis);
         }
     }
 
     void waitUntilSettled() {
-        waitUntil(() -> cluster.nodes.stream()
-                        .allMatch(node -> node.isRunning()
-                                && listGroups(node).stream()
-                                        .allMatch(group -> group.getCaughtUp()
-                                                && !group.getReconciling()
-                                                && group.getLeaderRegion() == group.getHome()))
-                && IntStream.range(0, Scenario.JURISDICTIONS.size())
-                        .mapToObj(cluster::getRecoveryOperator)
-                        .allMatch(operator -> operator.skipsSearch || !operator.isSearchPending()));
+        waitUntil(
+                settlePollMillis,
+                () -> cluster.nodes.stream()
+                                .allMatch(node -> node.isRunning()
+                                        && listGroups(node).stream()
+                                                .allMatch(group -> group.getCaughtUp()
+                                                        && !group.getReconciling()
+                                                        && group.getLeaderRegion() == group.getHome()))
+                        && IntStream.range(0, Scenario.JURISDICTIONS.size())
+                                .mapToObj(cluster::getRecoveryOperator)
+                                .allMatch(operator -> operator.skipsSearch || !operator.isSearchPending()));
     }
 
     List<GroupStatus> listGroups(SimulatedNode node) {

@@ -26,6 +26,10 @@ final class InvariantViolation extends AssertionError {
         RESTORE,
         /** A quarantined customer is not served, does not move and keeps its records. No quarantine is needless. */
         QUARANTINE,
+        /** The served balances add up, apart from the customers whom the product has named. */
+        BALANCES,
+        /** No idempotency key takes effect twice, and its answer agrees with the records. */
+        IDEMPOTENCY,
         HOLD,
         EXPIRY,
         LISTING,

@@ -25,6 +25,8 @@ public final class MutatedProduct extends ClassLoader {
     private static final List<String> RELOADED_PACKAGES = List.of(
             "io.domicile.core.",
             "io.domicile.client.",
+            "io.domicile.cli.",
+            "io.domicile.server.",
             "io.domicile.storage.segment.",
             "io.domicile.storage.wal.",
             "io.domicile.testing.simulation.");

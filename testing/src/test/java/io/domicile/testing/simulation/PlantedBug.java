@@ -304,6 +304,19 @@ enum PlantedBug {
             "placement.getEpoch() != part.getPreviousEpoch()",
             "false",
             Invariant.RESTORE),
+    SERVICE_BEFORE_SEARCH(
+            "core.request.CommandExecutor",
+            "incarnations.isSearchPending() && awaitsSearch(request)",
+            "false",
+            Invariant.BALANCES),
+    SEARCH_SKIPS_DEPARTED_PARTY(
+            "client.internal.TransactionAuditor", ".setDepartedAfterTime(startTime)", "", Invariant.BALANCES),
+    SEED_SERVES_PARTIAL_TRANSACTION(
+            "core.backup.SeedAudit", "partsByDigest.containsKey(digest) ||", "", Invariant.BALANCES),
+    RESTORE_IGNORES_COUNTERPART(
+            "core.backup.RestoreAudit", "part.getIsUnknown() || !names.isEmpty()", "false", Invariant.BALANCES),
+    RESTORE_OMITS_KEY_OF_LOST_WRITE(
+            "cli.transfer.RestorePlan", "results.visitResults(this::addResult);", "", Invariant.IDEMPOTENCY),
     MOVE_DROPS_HOLDS("core.move.ChunkStager", ".setHasHolds(finalState.getHasHolds())", "", Invariant.HOLD),
     HOLD_BLOCKS_NO_MOVE(
             "core.request.HoldCommands", "isMove ? placement.getBlocksMove() :", "isMove ? false :", Invariant.HOLD),
@@ -364,5 +377,12 @@ enum PlantedBug {
     PlantedBug(List<Edit> edits, Invariant... expectedInvariants) {
         this.edits = edits;
         this.expectedInvariants = List.of(expectedInvariants);
+    }
+
+    /** Returns the start of the range of seeds that checks the expected invariants. */
+    long getFirstSeed() {
+        return expectedInvariants.contains(Invariant.BALANCES) || expectedInvariants.contains(Invariant.IDEMPOTENCY)
+                ? Environment.FIRST_LEDGER_SEED
+                : 1;
     }
 }

@@ -35,6 +35,7 @@ final class PlantedBugSearch {
             PlantedBug.LATE_CHUNK_AFTER_ABORT,
             PlantedBug.DONE_BEFORE_EARLIER_MOVE,
             PlantedBug.OVERWRITE_SKIPPED_FOR_CACHED_ZEROS,
+            PlantedBug.RESTORE_OMITS_KEY_OF_LOST_WRITE,
             PlantedBug.FAILURE_FROM_UNCOMMITTED_STATE);
 
     static final List<PlantedBug> COMMON_BUGS = Stream.of(PlantedBug.values())
@@ -76,7 +77,7 @@ final class PlantedBugSearch {
                 .toList());
     }
 
-    /** Tries the recorded seed of each planted bug in {@code bugs}, and then seeds 1 to {@link #MAX_SEED}. */
+    /** Tries the recorded seed of each planted bug in {@code bugs}, and then the first {@link #MAX_SEED} of its range. */
     void findSeeds(List<PlantedBug> bugs, Map<PlantedBug, Long> recordedSeeds)
             throws InterruptedException, ExecutionException {
         List<PlantedBug> plantedBugs =
@@ -89,7 +90,10 @@ final class PlantedBugSearch {
         runTasks(Collections.nCopies(threadCount, Executors.callable(() -> runAttempts(plantedBugs, nextAttempt))));
         for (PlantedBug bug : plantedBugs) {
             if (!violatingSeeds.containsKey(bug)) {
-                errors.put(bug, "none of seeds 1 to %d violates one of %s".formatted(MAX_SEED, bug.expectedInvariants));
+                errors.put(
+                        bug,
+                        "none of %d seeds from %d violates one of %s"
+                                .formatted(MAX_SEED, bug.getFirstSeed(), bug.expectedInvariants));
             }
         }
     }
@@ -110,7 +114,7 @@ final class PlantedBugSearch {
                 attempt = nextAttempt.getAndIncrement()) {
             PlantedBug bug = bugs.get(attempt % bugs.size());
             if (!violatingSeeds.containsKey(bug)) {
-                runSeed(bug, 1 + attempt / bugs.size());
+                runSeed(bug, bug.getFirstSeed() + attempt / bugs.size());
             }
         }
     }

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,6 +58,9 @@ final class RecoveryOperator {
 
     /** The results of the searches for partial transactions that have ended. */
     final List<TransactionAuditor.Result> searchResults = new ArrayList<>();
+
+    /** Receives each of those results. */
+    Consumer<TransactionAuditor.Result> searchListener = _ -> {};
 
     /** While set, each run is interrupted before its search. */
     boolean skipsSearch;
@@ -310,6 +314,7 @@ final class RecoveryOperator {
                     new SearchRun(pending, client, SimulatedAudit.startSearch(cluster, client, pending.getStartTime()));
             searchRun.result().thenAccept(result -> {
                 searchResults.add(result);
+                searchListener.accept(result);
                 cluster.environment.addCount(
                         "partial_transactions_found",
                         result.partialTransactions().size());

@@ -63,7 +63,8 @@ final class Simulation {
         Simulation simulation = new Simulation(environment);
         Throwable failure = null;
         try {
-            LogCapture.runCapturing(simulation::checkLogLine, simulation::runPhases);
+            LogCapture.runCapturing(
+                    simulation::checkLogLine, environment.runsLedger() ? simulation::runLedger : simulation::runPhases);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             failure = e;
         }
@@ -78,6 +79,10 @@ final class Simulation {
                 environment.getEventHash(),
                 environment.getCounters(),
                 simulation.recorder.getHistory());
+    }
+
+    private void runLedger() {
+        new LedgerSimulation(environment, recorder).runRounds();
     }
 
     private void runPhases() {

@@ -15,6 +15,7 @@ class SimulationTest {
     private static final int SEED_COUNT = 300;
     private static final int COMBINED_SEED_COUNT = 60;
     private static final int UNFINALIZED_SEED_COUNT = 40;
+    private static final int LEDGER_SEED_COUNT = 100;
     private static final PrintStream DISCARDED_OUTPUT = new PrintStream(OutputStream.nullOutputStream());
 
     @Test
@@ -32,6 +33,11 @@ class SimulationTest {
         assertSeedsPass(Environment.FIRST_UNFINALIZED_SEED, UNFINALIZED_SEED_COUNT);
     }
 
+    @Test
+    void passesSeedsWithRestoresSeedsAndRecoveries() {
+        assertSeedsPass(Environment.FIRST_LEDGER_SEED, LEDGER_SEED_COUNT);
+    }
+
     private static void assertSeedsPass(long firstSeed, int seedCount) {
         List<String> failures = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
@@ -43,7 +49,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
+    @ValueSource(longs = {1, 2, 3, 4, 5, Environment.FIRST_LEDGER_SEED})
     void repeatsSeedExactlyWithOrWithoutTrace(long seed) {
         Simulation.Result first = Simulation.runSeed(seed, TraceLevel.NONE, DISCARDED_OUTPUT);
         Simulation.Result second = Simulation.runSeed(seed, TraceLevel.REQUESTS, DISCARDED_OUTPUT);
