@@ -81,7 +81,14 @@ public final class BackupShard {
         this.restorePoints = restorePoints;
         this.cluster = cluster;
         topology = cluster.getTopology();
-        repository = new Repository(store);
+        repository = new Repository(
+                store,
+                () -> cluster.getTopology()
+                        .findJurisdiction(settings.jurisdiction())
+                        .orElseThrow()
+                        .features()
+                        .active()
+                        .level());
         store.setRetainsDeletions(false);
         store.reclaimSpaceWhenFull();
         writtenState = readState();

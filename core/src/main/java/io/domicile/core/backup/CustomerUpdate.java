@@ -64,7 +64,8 @@ final class CustomerUpdate {
         if (update.previous.fences(update.incarnation, source.getHeader())) {
             return false;
         }
-        update.header = update.previous.adoptHeader(update.incarnation, source.getHeader());
+        update.header =
+                update.previous.adoptHeader(update.incarnation, source.getHeader(), repository.allowsPendingPurge());
         if (isRepair && repository.getStore().isCustomerDamaged(update.digest)) {
             update.header = update.header.eraseHistory();
         }

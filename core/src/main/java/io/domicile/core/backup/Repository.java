@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.BackupChains;
@@ -15,6 +16,7 @@ import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,19 @@ final class Repository {
     }
 
     private final RecordStore store;
+    private final IntSupplier activeLevel;
     private WriteObserver observer = (_, _, _) -> {};
     private long erasureCount;
 
-    Repository(RecordStore store) {
+    /** {@code activeLevel} returns the active feature level of the jurisdiction. */
+    Repository(RecordStore store, IntSupplier activeLevel) {
         this.store = store;
+        this.activeLevel = activeLevel;
+    }
+
+    /** Release 0.4.0 would seed the history that a {@code PendingPurge} retains, and erase the later history with it. */
+    boolean allowsPendingPurge() {
+        return activeLevel.getAsInt() >= FeatureSet.RELEASE_0_5_LEVEL;
     }
 
     RecordStore getStore() {
@@ -126,7 +136,7 @@ final class Repository {
     boolean tryWriteTombstone(Digest digest, int incarnation, CustomerHeader header) {
         StoredHeader previous = readHeader(digest);
         if (!previous.fences(incarnation, header)) {
-            writeCustomer(digest, previous, previous.adoptHeader(incarnation, header), List.of());
+            writeCustomer(digest, previous, previous.adoptHeader(incarnation, header, allowsPendingPurge()), List.of());
         }
         return incarnation >= previous.incarnation();
     }

@@ -85,8 +85,12 @@ record StoredHeader(
                 : header.getGeneration() < source.getGeneration();
     }
 
-    /** Returns the state after a {@code header} that is not fenced. */
-    StoredHeader adoptHeader(int headerIncarnation, CustomerHeader header) {
+    /**
+     * Returns the state after a {@code header} that is not fenced.
+     *
+     * @param allowsPendingPurge if false, a purge or a departure erases the history at once, unless it is pending already
+     */
+    StoredHeader adoptHeader(int headerIncarnation, CustomerHeader header, boolean allowsPendingPurge) {
         boolean followsRecovery = headerIncarnation != incarnation;
         boolean hasSameGeneration = !followsRecovery && header.getGeneration() == source.getGeneration();
         if (hasSameGeneration && header.getCommitTime() < source.getCommitTime()) {
@@ -104,9 +108,17 @@ record StoredHeader(
                 hasOpenChain && !followsRecovery && !isNewDeparture,
                 departure != null ? departure : purge);
         boolean hasLeftInRecovery = followsRecovery && mayHaveHistory() && !adopted.mayHaveHistory();
-        return departure == null && (isErasedBy(header, followsRecovery) || hasLeftInRecovery)
-                ? adopted.eraseHistory()
-                : adopted;
+        if (departure == null && (isErasedBy(header, followsRecovery) || hasLeftInRecovery)) {
+            return adopted.eraseHistory();
+        }
+        return allowsPendingPurge || pendingPurge != null ? adopted : adopted.resolvePendingPurge();
+    }
+
+    /** Erases the history if a committed move needs that. The restore of a lost customer has a purge's generation without one. */
+    private StoredHeader resolvePendingPurge() {
+        return source.getPlacement().getMovesList().stream().anyMatch(this::delaysStatement)
+                ? eraseHistory()
+                : new StoredHeader(source, incarnation, storeGeneration, hasOpenChain, null);
     }
 
     StoredHeader eraseHistory() {

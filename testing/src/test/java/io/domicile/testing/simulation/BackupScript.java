@@ -49,11 +49,25 @@ final class BackupScript {
 
     /** Runs {@code steps} once the agent of {@code eu} has the payee and the neighbors, of whom the last is the payer. */
     static void run(int nodesPerRegion, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
+        run(
+                ScaleSimulation.createTopology(nodesPerRegion, FaultScript.PARTITION_COUNT),
+                feedRetentionSeconds,
+                neighborCount,
+                steps);
+    }
+
+    static void runAtLevel(int featureLevel, Consumer<BackupScript> steps) {
+        run(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, featureLevel),
+                DEFAULT_FEED_RETENTION_SECONDS,
+                2,
+                steps);
+    }
+
+    private static void run(
+            Topology original, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
-                FeedConsumer.enableFeeds(
-                        ScaleSimulation.createTopology(nodesPerRegion, FaultScript.PARTITION_COUNT),
-                        feedRetentionSeconds),
-                RETENTION_SECONDS);
+                FeedConsumer.enableFeeds(original, feedRetentionSeconds), RETENTION_SECONDS);
         TransferScript.runWithNeighbors(topology, neighborCount, ShardSettings.DEFAULT, transfers -> {
             BackupScript backups = new BackupScript(transfers);
             backups.agents.forEach(SimulatedBackupAgent::start);
