@@ -5,9 +5,12 @@
 **Symptom.** An agent's volume filled at once, as by another file. An erasure then stayed `erasing`. With 200 KB of unsaved changes and segments
 of 32 KiB, it did not finish; with 20 KB it did.
 
-**Cause.** The store's purge never ended. In one seed, the store had 2.4 KB of unsaved changes and no spare byte. Presumably the purge waits for a
-checkpoint, which uses the spare segments, and then lacks space.
+**Cause.** A checkpoint planned a step for the free space that it had measured. The other file took that space before the step had allocated its segments. A step that cannot be written
+stalls all jobs of the store, purges too.
 
-**Fix.** None. The simulator's phase fills only the nodes' disks.
+**Fix.** In a repository, a checkpoint first allocates the spare segments that its step needs beyond the reserve of purges, one per step. If the space is gone, it waits without a step.
+The stores of the nodes are unchanged.
 
-**Test.** `FullAgentErasureTest.erasesWhileUnsavedChangesExceedSpareSegments` is expected to fail.
+**Cost.** One more step per such segment. The allocation itself only happens earlier.
+
+**Test.** `FullAgentErasureTest.erasesWhileUnsavedChangesExceedSpareSegments` failed before.

@@ -12,12 +12,10 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup agent that cannot store changes says so, and does not prevent erasures. */
 class FullAgentErasureTest {
@@ -84,9 +82,6 @@ class FullAgentErasureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An erasure waits for a checkpoint that lacks space",
-            withExceptions = KnownBugException.class)
     void erasesWhileUnsavedChangesExceedSpareSegments() {
         runWithAgent(0, (script, agent) -> {
             List<RecordStore> stores = new ArrayList<>();
@@ -102,8 +97,7 @@ class FullAgentErasureTest {
             int attempt = RegionRecoveryTest.startErasure(script, EU);
             script.runForMillis(OBSERVATION_MILLIS);
 
-            MoveState state = script.getMove(EU, attempt).getState();
-            KnownBugException.checkPromise(() -> assertThat(state).isEqualTo(MoveState.MOVE_STATE_DONE));
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_DONE);
         });
     }
 

@@ -39,6 +39,12 @@ public final class CheckpointJob implements Job {
     /** The spill requests up to the last flush, or -1 before that. Loading a removed customer can add one. */
     private long awaitedSpillCount = -1;
 
+    /** The disk has space for {@link #waitingCustomer}, but the spares do not. */
+    private boolean needsSpare;
+
+    /** An allocation that fails despite free space is not repeated, since it would fail again at once. */
+    private boolean hasFailedAllocation;
+
     private int flushedCount;
     private long flushedBytes;
     private boolean committed;
@@ -91,18 +97,20 @@ public final class CheckpointJob implements Job {
         if (committed) {
             return planCommit(request);
         }
+        needsSpare = false;
         CustomerCursor customers = request.eraser == null ? limitToFreeSpace(request.customers) : request.customers;
         int batchBytes = storage.settings().stepBytes();
         List<Changes> batch =
                 flusher.freezeBatches(customers, Math.min(stepBytes, batchBytes), Math.ceilDiv(stepBytes, batchBytes));
         if (!batch.isEmpty()) {
+            hasFailedAllocation = false;
             flushedCount += batch.size();
             batch.forEach(changes -> flushedBytes += changes.getDirtyBytes());
             cleaner.advanceHorizon();
             return () -> flusher.writeChanges(batch);
         }
         if (waitingCustomer != null) {
-            return null;
+            return needsSpare ? this::allocateSpare : null;
         }
         if (request.customers.hasNext()) {
             return Step.EMPTY;
@@ -119,6 +127,11 @@ public final class CheckpointJob implements Job {
         }
         awaitedSpillCount = -1;
         return planCommit(request);
+    }
+
+    private Runnable allocateSpare() {
+        boolean isAllocated = storage.log().allocateSpare();
+        return () -> hasFailedAllocation = !isAllocated;
     }
 
     private Step planCommit(Request request) {
@@ -143,7 +156,13 @@ public final class CheckpointJob implements Job {
                     waitingCustomer = customers.loadNext();
                 }
                 nextBytes = waitingCustomer == null ? 0 : flusher.estimateOutputBytes(waitingCustomer);
-                return nextBytes == 0 || storage.canAppendBesidePurges(plannedBytes + nextBytes);
+                if (nextBytes == 0) {
+                    return true;
+                } else if (!storage.canAppendBesidePurges(plannedBytes + nextBytes)) {
+                    return false;
+                }
+                needsSpare = !hasFailedAllocation && storage.needsSpareFor(plannedBytes + nextBytes);
+                return !needsSpare;
             }
 
             @Override

@@ -48,6 +48,16 @@ public record Storage(
         return space.checkSegmentSpace(addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes());
     }
 
+    /**
+     * Returns whether a spare must be allocated before {@code byteCount} is appended. Otherwise another writer could take the free space
+     * during the step, which would stall purges too. Only a store that reclaims space when full allocates ahead.
+     */
+    boolean needsSpareFor(long byteCount) {
+        return space.hasCleaningSpare()
+                && addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes()
+                        > (long) files.getSpareCount() * settings.segmentBytes();
+    }
+
     public static long addOverhead(long byteCount) {
         return byteCount + byteCount / OVERHEAD_DIVISOR;
     }
