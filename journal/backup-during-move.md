@@ -20,8 +20,8 @@ used to wait for the source's `done`, which was a deadlock in the first test. It
 and its return both wait, since no other backup exists. An erasure ends both waits.
 
 **In the agent,** the header's `PendingPurge` also marks the last change before the departure. The chains up to it are invisible to seeds and restores, so a seed of the source
-gets a tombstone. After a return with a complete snapshot, `HistoryRewriter` drops only the earlier stay. All new fields are optional, and a rolled-back agent sees the old
-generation, so it erases before it signs. Nothing needs a feature level.
+gets a tombstone. After a return with a complete snapshot, `HistoryRewriter` drops only the earlier stay. The agent keeps such a history only from level 2 on, since
+[release 0.4.0 misreads it](bugs/agent-rollback-misreads-retained-history.md).
 
 **Limits.** The customers who wait for one destination's backup get a quarter of the limit of unfinished moves, and so do purges. Neither counts against erasures.
 

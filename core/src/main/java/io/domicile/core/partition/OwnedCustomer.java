@@ -405,6 +405,8 @@ public final class OwnedCustomer implements ExpiryContext {
                 && customers
                         .getReplacedRecordWriter()
                         .needsReplacedRecords(entry.getChange(), journalRetentionSeconds)) {
+            // The request's read limit bounds its response, which has none of these records.
+            customers.getStore().setReadLimit(0);
             Slice extended = ReplacedRecordWriter.addReplacedRecords(this, encodedChange, journalRetentionSeconds);
             entry.wrapChange(leader.getTerm(), extended != null ? extended : encodedChange, journalRetentionSeconds);
         }

@@ -9,7 +9,6 @@ import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ReplacedRecords;
 import io.domicile.storage.DamagedCustomerException;
-import io.domicile.storage.ReadLimitException;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +71,7 @@ public final class ReplacedRecordWriter {
                     return null;
                 }
             }
-        } catch (DamagedCustomerException | ReadLimitException _) {
+        } catch (DamagedCustomerException _) {
             return null;
         }
         if (!mutatesUserRecord) {

@@ -409,7 +409,7 @@ public final class CommandExecutor {
             response = describeAbsence(customer, request);
         }
         if (customer.getHeader().getSequence() == 0
-                && (Requests.isErase(request) || request.hasPrepareRestore())
+                && (Requests.isErase(request) || request.getStartMove().getPurge() || request.hasPrepareRestore())
                 && response.getFailure().getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND) {
             response = Objects.requireNonNullElse(placements.markIfForgotten(customer), response);
         }

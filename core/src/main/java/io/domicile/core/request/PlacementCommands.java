@@ -152,7 +152,7 @@ final class PlacementCommands {
     }
 
     /**
-     * Before an erasure or a restore of an unknown id, asks the backup agents for its history. If they have one, it proposes to mark the
+     * Before an erasure, a purge or a restore of an unknown id, asks the backup agents for its history. If they have one, it proposes to mark the
      * customer as lost, and the repeated request takes effect. Returns the retryable refusal, or null if the customer has never existed.
      */
     Response.@Nullable Builder markIfForgotten(OwnedCustomer customer) {

@@ -79,6 +79,32 @@ class BackupCoverageTest {
     }
 
     @Test
+    void hasStateOfArrivalWhoseReplacedRecordsAreJustBelowLimit() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            String largeValue = "v".repeat(Limits.MAX_TRANSACTION_BYTES / 2 - 512);
+            List<String> keys = List.of("large 1", "large 2");
+            keys.forEach(key -> script.write(EU, key, largeValue));
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            BackupTest.moveUntilServed(script, EU, US);
+            long arrivalTime = backups.takeTime(US);
+            Request.Builder write = script.createPut(keys.getFirst(), "small").toBuilder();
+            write.getTransactionBuilder()
+                    .mergeFrom(script.createPut(keys.getLast(), "small").getTransaction());
+            // The HTTP gateway limits the reads of its first attempt.
+            write.setMaxReadBytes(64 << 10);
+            assertThat(script.call(US, write.build()).hasTransaction()).isTrue();
+
+            writeTwiceAndStartAgent(backups, US);
+
+            assertThat(backups.readExactValues(US, arrivalTime))
+                    .extracting(String::length)
+                    .containsExactly("old".length(), largeValue.length(), largeValue.length());
+        });
+    }
+
+    @Test
     void purgeErasesRecordsThatWritesAfterArrivalHaveReplaced() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;

@@ -261,6 +261,23 @@ class BackupHistoryTest {
     }
 
     @Test
+    void purgeReportsCustomerWhoseCreationRecoveryHasLostAsLost() {
+        runWithoutChecker((script, agent) -> {
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(script, EU);
+            script.initializeCustomer();
+            awaitNewRestorePoint(script, agent);
+            LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
+            Request.Builder purge = TransferScript.createMove(script.customer, "eu");
+            purge.getStartMoveBuilder().setPurge(true);
+
+            assertThat(ExpirySteps.sendRequest(script, purge.build())
+                            .getFailure()
+                            .getDetail())
+                    .contains("quarantined as lost", "customer erase");
+        });
+    }
+
+    @Test
     void keepsHistoryOfLostCustomerWhoIsRestoredWhileAgentIsDown() {
         runWithBackups(HOUR_SECONDS, (script, checkers) -> {
             SimulatedBackupAgent agent = checkers.get(US).agent;
