@@ -105,6 +105,7 @@ public final class BackupShard {
                 settings,
                 clock,
                 repository,
+                restorePoints,
                 writtenState,
                 this::getDurableProgress,
                 digest -> getFollower(digest).requestRepair(digest));
@@ -166,6 +167,7 @@ public final class BackupShard {
         }
         BackupReport.Builder report = BackupReport.newBuilder()
                 .setStoredBytes(store.getStoredBytes())
+                .setAgentRestorePoint(restorePoints.computeLowestTime())
                 .setReconciledIncarnation(forgottenCustomers.getReconciledIncarnation())
                 .setProblem(findProblem());
         if (restorePoint > 0) {
@@ -203,7 +205,9 @@ public final class BackupShard {
             throw new BackupException(
                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "the query has an empty range or a malformed position");
         }
-        BackupPage page = new RepositoryReader(repository, query, progress, settings.pageBytes()).readPage(last);
+        BackupPage page = new RepositoryReader(
+                        repository, query, progress, restorePoints.computeLowestTime(), settings.pageBytes())
+                .readPage(last);
         return query.getIsForSeed()
                 ? page.toBuilder()
                         .addAllRetiredDisks(erasures.getRetiredDisks())

@@ -22,6 +22,7 @@ final class CleaningPass {
     private final AgentSettings settings;
     private final LocalClock clock;
     private final Repository repository;
+    private final RestorePoints restorePoints;
     private final Function<Digest, PartitionProgress> durableProgress;
     private final Consumer<Digest> onMissingSnapshot;
     private final long intervalMillis;
@@ -35,12 +36,14 @@ final class CleaningPass {
             AgentSettings settings,
             LocalClock clock,
             Repository repository,
+            RestorePoints restorePoints,
             RepositoryState state,
             Function<Digest, PartitionProgress> durableProgress,
             Consumer<Digest> onMissingSnapshot) {
         this.settings = settings;
         this.clock = clock;
         this.repository = repository;
+        this.restorePoints = restorePoints;
         this.durableProgress = durableProgress;
         this.onMissingSnapshot = onMissingSnapshot;
         intervalMillis = TimeUnit.SECONDS.toMillis(settings.backup().retentionSeconds()) / PASSES_PER_RETENTION;
@@ -107,6 +110,9 @@ final class CleaningPass {
     private @Nullable HistoryCleaner startCustomer(Digest digest) {
         PartitionProgress progress = durableProgress.apply(digest);
         StoredHeader header = repository.readHeader(digest);
+        if (header.listUnreadLinks(restorePoints.computeLowestTime()).isEmpty()) {
+            repository.writeCustomer(digest, header, header.withoutUnreadLinks(), List.of());
+        }
         if (header.needsSnapshot()
                 && header.incarnation() == progress.getPosition().getIncarnation()) {
             onMissingSnapshot.accept(digest);

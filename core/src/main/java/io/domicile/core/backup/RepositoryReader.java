@@ -36,11 +36,18 @@ final class RepositoryReader {
     private final RecordStore store;
     private final BackupQuery query;
     private final PartitionProgress progress;
+    private final long agentRestorePoint;
     private final BackupPage.Builder page = BackupPage.newBuilder();
     private long remainingBytes;
 
     /** {@code progress} is the durable one of the query's partition. */
-    RepositoryReader(Repository repository, BackupQuery query, PartitionProgress progress, long maxBytes) {
+    RepositoryReader(
+            Repository repository,
+            BackupQuery query,
+            PartitionProgress progress,
+            long agentRestorePoint,
+            long maxBytes) {
+        this.agentRestorePoint = agentRestorePoint;
         this.repository = repository;
         this.query = query;
         this.progress = progress;
@@ -79,9 +86,13 @@ final class RepositoryReader {
     /** Returns null once the customer is finished. */
     private @Nullable BackupPosition readCustomer(Digest digest, boolean continues) {
         remainingBytes -= CUSTOMER_OVERHEAD_BYTES;
-        StoredHeader header = repository.readHeader(digest);
+        StoredHeader stored = repository.readHeader(digest);
+        StoredHeader header = stored.withoutUnreadLinks();
         BackupCustomer.Builder customer =
                 page.addCustomersBuilder().setDigestHigh(digest.high()).setDigestLow(digest.low());
+        if (query.hasParts()) {
+            customer.addAllUnreadLinks(stored.listUnreadLinks(agentRestorePoint));
+        }
         try {
             boolean isErased = continues && query.getPosition().getGeneration() != header.storeGeneration();
             if (isErased && !query.getReplacesUnreadableCustomers()) {

@@ -1,5 +1,6 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Digest;
@@ -9,9 +10,12 @@ import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPart;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.PartPresence;
 import io.domicile.protocol.wire.PartQuery;
+import io.domicile.protocol.wire.UnreadLink;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +53,12 @@ public final class SeedAudit {
     private final Set<Digest> restoredDigests = new TreeSet<>();
     private final Set<Integer> exactIncarnations = new HashSet<>();
 
+    /** The incarnations of the last departures of {@link #departedDigests}. */
+    private final Map<Digest, Integer> departureIncarnations = new HashMap<>();
+
+    /** The last parts with erased customers that the backup may not have read. {@link Digest#MIN} stands for every resident. */
+    private final Map<Digest, BackupPart> unreadPartsByDigest = new HashMap<>();
+
     /** No customer of {@link #departedDigests} has resided here after it. */
     private long lastAbsenceTime;
 
@@ -66,11 +76,12 @@ public final class SeedAudit {
     public static SeedAudit auditBackup(
             Topology topology, Topology.Backup agent, ShardSeeder.PageSource backup, long time) {
         SeedAudit audit = new SeedAudit(topology, agent, backup, time);
-        audit.visitPartitions(0, audit::checkState);
+        audit.visitPartitions(PartQuery.newBuilder(), audit::checkState);
         if (!audit.departedDigests.isEmpty()) {
-            audit.visitPartitions(audit.lastAbsenceTime, audit::checkDepartures);
+            audit.visitPartitions(PartQuery.newBuilder().setEndTime(audit.lastAbsenceTime), audit::checkDepartures);
         }
         audit.checkIncarnations();
+        audit.checkRecoveriesBeforeDepartures();
         audit.checkRestores();
         return audit;
     }
@@ -103,13 +114,11 @@ public final class SeedAudit {
                 + partsByDigest.keySet().stream().mapToLong(Digest::low).sum();
     }
 
-    private void visitPartitions(long endTime, PartLister.Visitor visitor) {
+    private void visitPartitions(PartQuery.Builder parts, PartLister.Visitor visitor) {
         lister.visitCustomers(
                 IntStream.range(0, topology.partitionCount())
                         .mapToObj(partition -> lister.createQuery(
-                                        topology.getFirstDigest(partition),
-                                        topology.getLastDigest(partition),
-                                        PartQuery.newBuilder().setEndTime(endTime))
+                                        topology.getFirstDigest(partition), topology.getLastDigest(partition), parts)
                                 .build())
                         .toList(),
                 visitor);
@@ -148,6 +157,18 @@ public final class SeedAudit {
             departedDigests.add(PartLister.getDigest(summary));
             lastAbsenceTime = Math.max(lastAbsenceTime, absenceTime);
             lastDepartureTime = Math.max(lastDepartureTime, departureTime);
+            Move departure = Moves.findLastDeparture(header.getPlacement());
+            long version = departure != null ? departure.getDepartureVersion() : 0;
+            departureIncarnations.put(
+                    PartLister.getDigest(summary), Floors.getIncarnation(version != 0 ? version : header.getVersion()));
+        }
+        for (UnreadLink link : summary.getUnreadLinksList()) {
+            unreadPartsByDigest.put(
+                    new Digest(link.getDigestHigh(), link.getDigestLow()),
+                    BackupPart.newBuilder()
+                            .setDecisionTime(link.getDecisionTime())
+                            .addAllCounterpartDigests(Digest.splitHalves(List.of(PartLister.getDigest(summary))))
+                            .build());
         }
     }
 
@@ -160,6 +181,9 @@ public final class SeedAudit {
                             ? (part.hasAfterTime() ? part.getAfterTime() : part.getDecisionTime()) < lastDepartureTime
                             : Digest.joinHalves(part.getCounterpartDigestsList()).stream()
                                     .anyMatch(departedDigests::contains));
+            BackupPart unread = unreadPartsByDigest.getOrDefault(
+                    PartLister.getDigest(summary), unreadPartsByDigest.get(Digest.MIN));
+            addFinding(summary, unread == null ? List.of() : List.of(unread), _ -> true);
         }
     }
 
@@ -176,19 +200,40 @@ public final class SeedAudit {
         lister.visitCustomers(queries, (summary, page) -> addFinding(summary, page.getPartsList(), _ -> true));
     }
 
-    /** A restore after one customer's state can have changed an earlier part, which an inexact or departed counterpart shows changed. */
+    /** A recovery between a resident's state and a departure can have removed or brought back the part that has left. */
+    private void checkRecoveriesBeforeDepartures() {
+        int lastIncarnation = departureIncarnations.values().stream().reduce(0, Math::max);
+        if (exactIncarnations.stream().noneMatch(incarnation -> incarnation < lastIncarnation)
+                && inexactStates.stream().noneMatch(state -> state.incarnation < lastIncarnation)) {
+            return;
+        }
+        visitPartitions(createChangedPartQuery(), (summary, page) -> {
+            if (isSeededWithRecords(summary)) {
+                addFinding(
+                        summary,
+                        page.getPartsList(),
+                        part -> part.getIsUnknown()
+                                ? !part.hasAfterTime() && summary.getStateIncarnation() < lastIncarnation
+                                : Digest.joinHalves(part.getCounterpartDigestsList()).stream()
+                                        .anyMatch(digest -> departureIncarnations.getOrDefault(digest, 0)
+                                                > summary.getStateIncarnation()));
+            }
+        });
+    }
+
+    private PartQuery.Builder createChangedPartQuery() {
+        return PartQuery.newBuilder().setAfterTime(0).setEndTime(time).setOnlyChanged(true);
+    }
+
+    /** A restore after one customer's state can have changed an earlier part, which the state of a counterpart shows changed. */
     private void checkRestores() {
         Set<Digest> inexactDigests =
                 inexactStates.stream().map(InexactState::digest).collect(Collectors.toSet());
-        if (inexactDigests.isEmpty() && departedDigests.isEmpty()) {
-            return;
-        }
-        PartQuery.Builder changedParts =
-                PartQuery.newBuilder().setAfterTime(0).setEndTime(time).setOnlyChanged(true);
         for (Digest digest : restoredDigests) {
             List<BackupPart> parts = new ArrayList<>();
             lister.visitCustomers(
-                    List.of(lister.createQuery(digest, digest, changedParts).build()),
+                    List.of(lister.createQuery(digest, digest, createChangedPartQuery())
+                            .build()),
                     (_, page) -> parts.addAll(page.getPartsList()));
             parts.stream()
                     .filter(part -> part.getPresenceInState() != PartPresence.PART_PRESENCE_UNCERTAIN
@@ -199,8 +244,7 @@ public final class SeedAudit {
 
     private void checkRestoredPart(Digest digest, BackupPart part, Set<Digest> inexactDigests) {
         for (Digest counterpart : Digest.joinHalves(part.getCounterpartDigestsList())) {
-            if (inexactDigests.contains(counterpart)
-                    || (inexactDigests.contains(digest) && !departedDigests.contains(counterpart))) {
+            if (inexactDigests.contains(counterpart) || !departedDigests.contains(counterpart)) {
                 for (BackupPart other : lister.readCounterpart(counterpart, part.getDecisionTime())
                         .getPartsList()) {
                     if (other.getPresenceInState() != part.getPresenceInState()) {
@@ -211,7 +255,7 @@ public final class SeedAudit {
                         }
                     }
                 }
-            } else if (departedDigests.contains(counterpart)) {
+            } else {
                 partsByDigest.putIfAbsent(digest, part);
             }
         }

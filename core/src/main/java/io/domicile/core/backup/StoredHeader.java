@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.PendingPurge;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.UnreadLink;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,7 @@ record StoredHeader(
         boolean isNewDeparture = departure != null && departure.getDepartureAttempt() != getDepartureAttempt();
         PendingPurge purge = hasSameGeneration && !hasDepartedHistory() ? pendingPurge : findPendingPurge(header);
         StoredHeader adopted = new StoredHeader(
-                header.toBuilder()
+                retainUnreadLinks(header).toBuilder()
                         .setSequence(Math.max(header.getSequence(), source.getSequence()))
                         .build(),
                 headerIncarnation,
@@ -112,6 +113,40 @@ record StoredHeader(
             return adopted.eraseHistory();
         }
         return allowsPendingPurge || pendingPurge != null ? adopted : adopted.resolvePendingPurge();
+    }
+
+    /** The nodes drop these links when the erasure is done, which does not wait for the feed. */
+    private CustomerHeader retainUnreadLinks(CustomerHeader header) {
+        Move erasure = header.getPlacement().getErased() ? Moves.findLastDeparture(header.getPlacement()) : null;
+        List<UnreadLink> links = erasure != null && erasure.getUnreadLinksCount() > 0
+                ? erasure.getUnreadLinksList()
+                : source.getPlacement().getUnreadLinksList();
+        return links.isEmpty() ? header : replaceUnreadLinks(header, links);
+    }
+
+    /** Lists the links of an erased customer after {@code restorePoint}. */
+    List<UnreadLink> listUnreadLinks(long restorePoint) {
+        return source.getPlacement().getUnreadLinksList().stream()
+                .filter(link -> link.getDecisionTime() > restorePoint)
+                .toList();
+    }
+
+    StoredHeader withoutUnreadLinks() {
+        return source.getPlacement().getUnreadLinksCount() == 0
+                ? this
+                : new StoredHeader(
+                        replaceUnreadLinks(source, List.of()),
+                        incarnation,
+                        storeGeneration,
+                        hasOpenChain,
+                        pendingPurge);
+    }
+
+    private static CustomerHeader replaceUnreadLinks(CustomerHeader header, List<UnreadLink> links) {
+        return header.toBuilder()
+                .setPlacement(
+                        header.getPlacement().toBuilder().clearUnreadLinks().addAllUnreadLinks(links))
+                .build();
     }
 
     /** Erases the history if a committed move needs that. The restore of a lost customer has a purge's generation without one. */

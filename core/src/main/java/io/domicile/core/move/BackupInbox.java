@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
@@ -16,6 +17,7 @@ import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.ExchangeErasures;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.UnreadLink;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,13 +115,26 @@ public final class BackupInbox {
 
     /** Tells the {@code ReplacedRecordWriter} up to which time every agent has all snapshots. */
     void publishRestorePoint() {
+        customers.getReplacedRecordWriter().setRestorePoint(computeLowestTime(BackupReport::getRestorePoint));
+    }
+
+    /** Returns the {@code unread_links} for the erasure of {@code customer}. */
+    public List<UnreadLink> listUnreadLinks(OwnedCustomer customer) {
+        long restorePoint = computeLowestTime(BackupReport::getAgentRestorePoint);
+        return restorePoint == Long.MAX_VALUE
+                ? List.of()
+                : UnreadLinks.listLinks(customers.getStore(), customer, restorePoint);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} without an agent, and below level 2. */
+    private long computeLowestTime(ToLongFunction<BackupReport> timeGetter) {
         long restorePoint = Long.MAX_VALUE;
         if (localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
             for (long diskId : listCoveringDisks()) {
-                restorePoint = Math.min(restorePoint, getAgent(diskId).report.getRestorePoint());
+                restorePoint = Math.min(restorePoint, timeGetter.applyAsLong(getAgent(diskId).report));
             }
         }
-        customers.getReplacedRecordWriter().setRestorePoint(restorePoint);
+        return restorePoint;
     }
 
     private Agent getAgent(long diskId) {

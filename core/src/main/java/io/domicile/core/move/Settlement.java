@@ -384,7 +384,7 @@ final class Settlement {
 
     /** Returns false until the receipt is signed. */
     private boolean tryFinish(OwnedCustomer customer, Move move) {
-        Move.Builder next = move.toBuilder();
+        Move.Builder next = move.toBuilder().clearUnreadLinks();
         if (move.getState() != MoveState.MOVE_STATE_ERASING) {
             counters.count(Counter.MOVES_ABORTED, move.getInbound() ? 0 : 1);
             next.setState(MoveState.MOVE_STATE_ABORTED).setFinishedAtMillis(clock.getWallMillis());

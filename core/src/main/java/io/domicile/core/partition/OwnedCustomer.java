@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -317,6 +318,11 @@ public final class OwnedCustomer implements ExpiryContext {
                 && (target.getExpiresAtMillis() == 0
                         || !Deadlines.isDead(
                                 target.getExpiresAtMillis(), getNextHeader().getWatermarkMillis()));
+    }
+
+    /** Visits the mutations that are proposed and not applied. {@code visitor} must not call this object. */
+    public void visitPendingMutations(Consumer<RecordView> visitor) {
+        getProposals().visitMutations(findLastProposal(), visitor);
     }
 
     /** Returns whether the last {@link #readLatestRecord} found its record in a proposal, not in applied state. */

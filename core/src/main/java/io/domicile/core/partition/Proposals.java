@@ -162,6 +162,16 @@ final class Proposals {
         return mutation;
     }
 
+    /** Visits the mutations of the customer's {@code last} proposal, and of its earlier ones. */
+    void visitMutations(@Nullable Proposal last, Consumer<RecordView> visitor) {
+        for (Proposal proposal = last; proposal != null; proposal = findPrevious(proposal)) {
+            ChangeView change = changeReader.apply(proposal.index);
+            for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+                visitor.accept(each);
+            }
+        }
+    }
+
     void add(long index, ChangeView change, Completion completion) {
         Proposal proposal = new Proposal(index, change, completion);
         proposal.previous = lastByDigestLow.put(proposal.digestLow, proposal);

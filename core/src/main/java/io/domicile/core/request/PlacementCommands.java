@@ -264,6 +264,7 @@ final class PlacementCommands {
                 .setStartEpoch(placement.getEpoch())
                 .setStartedAtMillis(clock.getWallMillis());
         if (destination.isEmpty()) {
+            move.addAllUnreadLinks(driver.getBackupInbox().listUnreadLinks(customer));
             Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);

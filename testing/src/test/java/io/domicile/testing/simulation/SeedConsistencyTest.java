@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,14 +22,16 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
-import io.domicile.testing.KnownBugException;
+import io.domicile.storage.RecordStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
 class SeedConsistencyTest {
@@ -195,24 +196,98 @@ class SeedConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The erasure removes the only link, and the agent has not read the payer's",
-            withExceptions = KnownBugException.class)
     void quarantinesPayerOfCustomerWhoWasErasedAfterRestorePoint() {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
             long time = backups.waitForRestorePoint(EU);
             backups.getAgent(EU).holdsPagesWithEvents = true;
-            payAndRequireSuccess(transfers);
-            Response erasure = transfers.call(EU, transfers.payee, TransferScript.createMove(transfers.payee, ""));
-            backups.script.waitForMoveReport(
-                    EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            payAndErasePayee(backups);
             backups.getAgent(EU).stop(false);
 
             backups.restoreJurisdiction(EU, time);
 
-            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
-            checkPromise(() -> assertThat(balance).isEmpty());
+            assertThat(transfers.findBalance(EU, transfers.payer)).isEmpty();
+        });
+    }
+
+    @Test
+    void keepsLinksOfErasedCustomerOnlyUntilRestorePointHasPassedThem() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            long time = backups.waitForRestorePoint(EU);
+            agent.stalledPartition = backups.script.cluster.maps.getTopology().getPartition(transfers.payer.digest());
+            payAndErasePayee(backups);
+            backups.script.runForMillis(5_000);
+            assertThat(transfers.getHeader(transfers.payee).toString()).doesNotContain("unread_links");
+            agent.stop(/* losesPower= */ true);
+            agent.start();
+            assertThat(auditSeed(backups, time))
+                    .extracting(SeedAudit.Finding::digest)
+                    .containsExactly(transfers.payer.digest().toString());
+
+            List<RecordStore> stores = new ArrayList<>();
+            agent.storeEditor = stores::add;
+            agent.stalledPartition = -1;
+            agent.stop(/* losesPower= */ false);
+            agent.start();
+
+            assertThat(auditSeed(backups, backups.waitForRestorePoint(EU))).isEmpty();
+            // The cleaner's passes follow the wall clock.
+            agent.machine.clock.stepWallClock(TimeUnit.MINUTES.toMillis(10));
+            backups.script.waitUntil(() -> stores.stream()
+                    .noneMatch(store -> String.valueOf(store.getHeader(transfers.payee.digest()))
+                            .contains("unread_links")));
+        });
+    }
+
+    private static void payAndErasePayee(BackupScript backups) {
+        TransferScript transfers = backups.transfers;
+        payAndRequireSuccess(transfers);
+        Response erasure = transfers.call(EU, transfers.payee, TransferScript.createMove(transfers.payee, ""));
+        backups.script.waitForMoveReport(
+                EU, MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+    }
+
+    @Test
+    void quarantinesPartyWhoseRestoreFollowsSeedTimeIfCounterpartIsRestored() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long restoredTime = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(transfers);
+            long timeBefore = backups.waitForRestorePoint(EU);
+            backups.restoreCustomer(transfers.payer, restoredTime);
+            long timeBetween = backups.waitForRestorePoint(EU);
+            backups.restoreCustomer(transfers.payee, restoredTime);
+            long timeAfter = backups.waitForRestorePoint(EU);
+
+            assertThat(auditSeed(backups, timeBetween))
+                    .extracting(SeedAudit.Finding::digest)
+                    .containsExactly(transfers.payee.digest().toString());
+            assertThat(auditSeed(backups, timeBefore)).isEmpty();
+            assertThat(auditSeed(backups, timeAfter)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void quarantinesPayerOnlyIfPayeeHasLeftAfterEarlierSeedWithoutTransfer(boolean hasFirstSeedTransfer) {
+        BackupScript.run(backups -> {
+            long timeBefore = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, hasFirstSeedTransfer ? timeAfter : timeBefore);
+            backups.waitForRestorePoint(EU);
+            backups.script.waitForMoveReport(EU, backups.script.startMove(EU, US), MoveState.MOVE_STATE_ERASING);
+            backups.waitForRestorePoint(EU);
+
+            assertThat(auditSeed(backups, timeAfter).stream()
+                            .map(SeedAudit.Finding::digest)
+                            .toList())
+                    .isEqualTo(
+                            hasFirstSeedTransfer
+                                    ? List.of()
+                                    : List.of(backups.transfers.payer.digest().toString()));
         });
     }
 
