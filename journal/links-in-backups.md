@@ -34,5 +34,4 @@ None of that was timed.
 
 ## Not covered
 
-- A transaction that the agent has not read, with a customer who is then erased. The search of `region recover` finds it if that customer has only moved.
 - In a history of 0.4.0 that follows a recovery, a creation looks like any other later state, so that empty customer is quarantined.

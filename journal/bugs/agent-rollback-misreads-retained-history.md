@@ -6,13 +6,18 @@
 and then erased the customer's only backup for that move's statement.
 
 **Cause.** The agent stored a `PendingPurge` and the history before it at every feature level. Release 0.4.0 sees the old generation, and takes all chains for one history.
+It also never read a purged customer again before its next write, and its seed had the purge with the old values.
 
-**Fix.** Below level 2, no `PendingPurge` starts: a departure or a purge erases the history when its header is stored. A purge's header then comes only from the feed, together with the
-first page of the new snapshot, and never from the request for the statement. The restore of a lost customer, which has a purge's generation without a purge, keeps its history at every level.
+**Fix.** Below level 2, a departure erases the history at once. A purge keeps it at every level, in a form that 0.4.0 reads as a state from before the purge:
 
-**Rejected by reasoning.** Showing 0.4.0 the header from before the event, with a repair request, would keep the whole protection. But the newer header needs a field in the placement,
-since the store's index keeps no other, and a seed of 0.4.0 copies unknown fields into the nodes. Any retained history under the new generation would be signed for without an erasure.
+- The stored placement omits the purge and its generation. A seed by 0.4.0 therefore loses that purge, like one by this release, and never reports it as `done`.
+- Below level 2, the stored position lists the customer for a repair, so 0.4.0 fetches its header and a snapshot at its start, and then signs.
+- Such a seed copies the unknown field to the nodes. It names its header's incarnation, and is ignored in any other.
 
-**Cost.** Until `upgrade finalize`, a customer is in no backup between a cutover and the destination's snapshot, or during a purge's snapshot of several pages, as with 0.4.0.
+**Failed attempt.** Gating purges too brought back [their loss](purge-erases-only-backup.md): 11 of 14 seeds that combined all features at level 1 failed `BACKUP`.
 
-**Tests.** `AgentRollbackIT` runs the real 0.4.0, and `RepositoryBeforeFinalizeTest` checks the stored headers. All three tests fail without the fix.
+**Rejected by reasoning.** Showing 0.4.0 the header from before a departure would make it export a resident's outdated state. With the tombstone and the old generation, its seed would make it sign without an erasure.
+
+**Cost.** Until `upgrade finalize`, a customer is in no backup between a cutover and the destination's snapshot, as with 0.4.0.
+
+**Tests.** `AgentRollbackIT` runs the real 0.4.0 after a return, and `RepositoryBeforeFinalizeTest` checks the stored headers and the position. All three tests fail without the fix.

@@ -11,7 +11,7 @@ copies it and the later changes into the store's next generation. Only then does
 
 - A page from a replica that has not applied the purge yet was dropped, while the position advanced. It is now requested again.
 - A seed of records from before a pending purge omits that purge, which would otherwise be `done` with the values that it was to erase.
-- It needs feature level 2, because [release 0.4.0 misreads such a header](agent-rollback-misreads-retained-history.md).
+- Release 0.4.0 [reads such a header as one from before the purge](agent-rollback-misreads-retained-history.md), so it never signs without an erasure.
 
 An import of the snapshot straight into the next generation was rejected by reasoning: a crash discards an import, while the feed's position has passed its pages.
 

@@ -65,7 +65,7 @@ final class CustomerUpdate {
             return false;
         }
         update.header =
-                update.previous.adoptHeader(update.incarnation, source.getHeader(), repository.allowsPendingPurge());
+                update.previous.adoptHeader(update.incarnation, source.getHeader(), repository.retainsDepartures());
         if (isRepair && repository.getStore().isCustomerDamaged(update.digest)) {
             update.header = update.header.eraseHistory();
         }

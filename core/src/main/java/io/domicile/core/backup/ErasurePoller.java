@@ -1,7 +1,6 @@
 package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Statements;
 import io.domicile.core.time.LocalClock;
@@ -186,16 +185,14 @@ final class ErasurePoller {
     private void startJob(int nodeId, int incarnation, BackupErasure request) {
         Job job = new Job(nodeId, CustomerUpdate.getDigest(request.getCustomer()), request.getAttempt());
         CustomerHeader header = request.getCustomer().getHeader();
-        boolean awaitsFeed = awaitsFeed(job.digest, incarnation, header);
-        if (openJobs.size() >= MAX_JOB_COUNT
-                || !(awaitsFeed || repository.tryWriteTombstone(job.digest, incarnation, header))) {
+        if (openJobs.size() >= MAX_JOB_COUNT || !repository.tryWriteTombstone(job.digest, incarnation, header)) {
             return;
         }
         Move move = Moves.find(header.getPlacement(), job.attempt);
-        if (move != null && !awaitsFeed) {
+        if (move != null) {
             repository.releaseDepartedHistory(job.digest, move);
         }
-        if (awaitsFeed || (move != null && repository.readHeader(job.digest).delaysStatement(move))) {
+        if (move != null && repository.readHeader(job.digest).delaysStatement(move)) {
             if (deferredPurges.size() < MAX_JOB_COUNT) {
                 onPendingPurge.accept(job.digest);
                 deferredPurges.put(job, () -> startJob(nodeId, incarnation, request));
@@ -204,23 +201,6 @@ final class ErasurePoller {
             onTombstone.accept(job.digest);
             unpurgedJobs.add(job);
         }
-    }
-
-    /** Without a pending purge, the {@code header} of a purge erases a resident's only backup. The feed brings it with the next snapshot. */
-    private boolean awaitsFeed(Digest digest, int incarnation, CustomerHeader header) {
-        if (repository.allowsPendingPurge() || !Customers.isResident(header)) {
-            return false;
-        }
-        StoredHeader stored = repository.readHeader(digest);
-        List<Move> commits = header.getPlacement().getMovesList().stream()
-                .filter(move -> Moves.isCommitted(move)
-                        && move.getAttempt() > stored.source().getGeneration())
-                .toList();
-        return stored.mayHaveHistory()
-                && stored.incarnation() == incarnation
-                && stored.source().getGeneration() < header.getGeneration()
-                && !commits.isEmpty()
-                && commits.stream().allMatch(Move::getPurge);
     }
 
     private void startPurge() {

@@ -81,7 +81,7 @@ final class PartitionFollower {
     PartitionProgress exportProgress() {
         return progress.toBuilder()
                 .setPosition(removeKey(progress.getPosition()))
-                .addAllRepairDigests(Digest.splitHalves(repairs.getDigests()))
+                .addAllRepairDigests(Digest.splitHalves(repairs.listDigests()))
                 .setCheckedTime(SnapshotRenewal.computeCheckedTime(progress))
                 .build();
     }

@@ -40,8 +40,11 @@ final class RepairQueue {
         scanPosition = first;
     }
 
-    Collection<Digest> getDigests() {
-        return digests;
+    /** Lists the repairs that a restart must request. */
+    Collection<Digest> listDigests() {
+        TreeSet<Digest> result = new TreeSet<>(digests);
+        result.addAll(repository.listRepairsForRollback(first, last));
+        return result;
     }
 
     /** Returns whether no customer can be waiting for a repair. */

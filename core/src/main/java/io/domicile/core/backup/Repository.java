@@ -16,6 +16,7 @@ import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,16 @@ final class Repository {
         this.activeLevel = activeLevel;
     }
 
-    /** Release 0.4.0 would seed the history that a {@code PendingPurge} retains, and erase the later history with it. */
-    boolean allowsPendingPurge() {
+    /** Release 0.4.0 would serve a departed history, and erase that of a return with it. */
+    boolean retainsDepartures() {
         return activeLevel.getAsInt() >= FeatureSet.RELEASE_0_5_LEVEL;
+    }
+
+    /** Lists the customers whom release 0.4.0 must read again after a rollback, since it knows nothing of their pending purges. */
+    Set<Digest> listRepairsForRollback(Digest first, Digest last) {
+        return activeLevel.getAsInt() >= FeatureSet.RELEASE_0_5_LEVEL
+                ? Set.of()
+                : store.getCustomersWithUnfinishedMoves().subSet(first, true, last, true);
     }
 
     RecordStore getStore() {
@@ -136,7 +144,7 @@ final class Repository {
     boolean tryWriteTombstone(Digest digest, int incarnation, CustomerHeader header) {
         StoredHeader previous = readHeader(digest);
         if (!previous.fences(incarnation, header)) {
-            writeCustomer(digest, previous, previous.adoptHeader(incarnation, header, allowsPendingPurge()), List.of());
+            writeCustomer(digest, previous, previous.adoptHeader(incarnation, header, retainsDepartures()), List.of());
         }
         return incarnation >= previous.incarnation();
     }

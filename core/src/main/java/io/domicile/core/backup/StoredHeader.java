@@ -11,7 +11,9 @@ import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.PendingPurge;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.UnreadLink;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,16 +45,34 @@ record StoredHeader(
                 .setGeneration((int) (fields >>> 1))
                 .clearClockReading()
                 .setHasUnfinishedMoves(Moves.hasUnfinishedMoves(placement));
+        int incarnation = (int) (fields >>> INCARNATION_SHIFT);
+        PendingPurge pending = null;
         if (placement.hasPendingPurge()) {
-            source.setGeneration(placement.getPendingPurge().getGeneration())
-                    .setPlacement(placement.toBuilder().clearPendingPurge());
+            Placement.Builder original = placement.toBuilder().clearPendingPurge();
+            if (placement.getPendingPurge().getHeaderIncarnation() == incarnation) {
+                pending = placement.getPendingPurge();
+                source.setGeneration(pending.getGeneration());
+                original.clearMoves()
+                        .addAllMoves(Stream.concat(placement.getMovesList().stream(), pending.getPurgesList().stream())
+                                .sorted(Comparator.comparingInt(Move::getAttempt))
+                                .toList());
+                if (pending.getDepartureAttempt() == 0) {
+                    original.setPurgeGeneration(pending.getGeneration());
+                }
+            }
+            source.setPlacement(original).setHasUnfinishedMoves(Moves.hasUnfinishedMoves(original));
         }
         return new StoredHeader(
                 source.build(),
-                (int) (fields >>> INCARNATION_SHIFT),
+                incarnation,
                 stored.getGeneration(),
                 (fields & 1) != 0,
-                placement.hasPendingPurge() ? placement.getPendingPurge() : null);
+                pending == null
+                        ? null
+                        : pending.toBuilder()
+                                .clearPurges()
+                                .clearHeaderIncarnation()
+                                .build());
     }
 
     /** Returns the {@link #hasOpenChain} of an encoded header. It needs no placement. */
@@ -60,7 +80,10 @@ record StoredHeader(
         return (stored.getClockReading() & 1) != 0;
     }
 
-    /** The clock reading means nothing outside the nodes, so it holds the other fields. The store indexes no work of a repository. */
+    /**
+     * The clock reading means nothing outside the nodes, so it holds the other fields. The store indexes no work of a repository, and
+     * only the pending purges as unfinished moves. Release 0.4.0 reads the result as a header from before those purges.
+     */
     CustomerHeader encode() {
         CustomerHeader.Builder stored = source.toBuilder()
                 .setGeneration(storeGeneration)
@@ -70,12 +93,23 @@ record StoredHeader(
                 .clearHasUnfinishedMoves()
                 .clearWork();
         Placement placement = source.getPlacement();
-        return stored.setPlacement(
-                        pendingPurge == null
-                                ? placement
-                                : placement.toBuilder()
-                                        .setPendingPurge(pendingPurge)
-                                        .build())
+        if (pendingPurge == null) {
+            return stored.setPlacement(placement).build();
+        }
+        Placement.Builder encoded = placement.toBuilder();
+        PendingPurge.Builder pending = pendingPurge.toBuilder().setHeaderIncarnation(incarnation);
+        if (!hasDepartedHistory()) {
+            encoded.clearMoves().setPurgeGeneration(getRetainedGeneration());
+            for (Move move : placement.getMovesList()) {
+                if (isPendingPurge(move)) {
+                    pending.addPurges(move);
+                } else {
+                    encoded.addMoves(move);
+                }
+            }
+        }
+        return stored.setHasUnfinishedMoves(pending.getPurgesCount() > 0)
+                .setPlacement(encoded.setPendingPurge(pending))
                 .build();
     }
 
@@ -89,15 +123,15 @@ record StoredHeader(
     /**
      * Returns the state after a {@code header} that is not fenced.
      *
-     * @param allowsPendingPurge if false, a purge or a departure erases the history at once, unless it is pending already
+     * @param retainsDepartures if false, a departure erases the history at once
      */
-    StoredHeader adoptHeader(int headerIncarnation, CustomerHeader header, boolean allowsPendingPurge) {
+    StoredHeader adoptHeader(int headerIncarnation, CustomerHeader header, boolean retainsDepartures) {
         boolean followsRecovery = headerIncarnation != incarnation;
         boolean hasSameGeneration = !followsRecovery && header.getGeneration() == source.getGeneration();
         if (hasSameGeneration && header.getCommitTime() < source.getCommitTime()) {
             return this;
         }
-        PendingPurge departure = findPendingDeparture(header);
+        PendingPurge departure = retainsDepartures || hasDepartedHistory() ? findPendingDeparture(header) : null;
         boolean isNewDeparture = departure != null && departure.getDepartureAttempt() != getDepartureAttempt();
         PendingPurge purge = hasSameGeneration && !hasDepartedHistory() ? pendingPurge : findPendingPurge(header);
         StoredHeader adopted = new StoredHeader(
@@ -109,10 +143,9 @@ record StoredHeader(
                 hasOpenChain && !followsRecovery && !isNewDeparture,
                 departure != null ? departure : purge);
         boolean hasLeftInRecovery = followsRecovery && mayHaveHistory() && !adopted.mayHaveHistory();
-        if (departure == null && (isErasedBy(header, followsRecovery) || hasLeftInRecovery)) {
-            return adopted.eraseHistory();
-        }
-        return allowsPendingPurge || pendingPurge != null ? adopted : adopted.resolvePendingPurge();
+        return departure == null && (isErasedBy(header, followsRecovery) || hasLeftInRecovery)
+                ? adopted.eraseHistory()
+                : adopted;
     }
 
     /** The nodes drop these links when the erasure is done, which does not wait for the feed. */
@@ -147,13 +180,6 @@ record StoredHeader(
                 .setPlacement(
                         header.getPlacement().toBuilder().clearUnreadLinks().addAllUnreadLinks(links))
                 .build();
-    }
-
-    /** Erases the history if a committed move needs that. The restore of a lost customer has a purge's generation without one. */
-    private StoredHeader resolvePendingPurge() {
-        return source.getPlacement().getMovesList().stream().anyMatch(this::delaysStatement)
-                ? eraseHistory()
-                : new StoredHeader(source, incarnation, storeGeneration, hasOpenChain, null);
     }
 
     StoredHeader eraseHistory() {

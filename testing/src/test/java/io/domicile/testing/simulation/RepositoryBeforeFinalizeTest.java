@@ -4,9 +4,11 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.RecordStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -37,29 +39,31 @@ class RepositoryBeforeFinalizeTest {
     }
 
     @Test
-    void purgeErasesHistoryOnlyWithPageOfNewSnapshot() {
+    void storesPendingPurgeAsEarlierHeaderWithRepairRequest() {
         BackupScript.runAtLevel(PREVIOUS_LEVEL, backups -> {
             FaultScript script = backups.script;
             SimulatedBackupAgent agent = backups.getAgent(EU);
+            Digest digest = script.customer.digest();
             List<RecordStore> stores = restartAndListStores(backups);
             script.write(EU, "key", "purged value");
             script.write(EU, "key", "new");
             long time = backups.waitForRestorePoint(EU);
-            agent.holdsPagesWithEvents = true;
+            agent.runsBackgroundSteps = false;
 
             int attempt = BackupTest.startPurge(script);
             script.runForMillis(OBSERVATION_MILLIS);
 
-            assertThat(readHeader(backups, stores).getPlacement().hasPendingPurge())
-                    .isFalse();
-            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            Placement stored = readHeader(backups, stores).getPlacement();
+            assertThat(stored.getMovesList()).isEmpty();
+            assertThat(stored.getPurgeGeneration()).isZero();
+            assertThat(Digest.joinHalves(
+                            agent.getShard(digest).getDurableProgress(digest).getRepairDigestsList()))
+                    .containsExactly(digest);
             assertThat(backups.readExactValues(EU, time)).containsExactly("new");
-            agent.holdsPagesWithEvents = false;
-            agent.heldPages.forEach(Runnable::run);
-            while (script.getMove(EU, attempt).getState() != MoveState.MOVE_STATE_DONE) {
-                assertThat(readHeader(backups, stores).getPlacement().hasPendingPurge())
-                        .isFalse();
-            }
+            agent.stop(/* losesPower= */ true);
+            agent.runsBackgroundSteps = true;
+            agent.start();
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
             assertThat(agent.device.disk.containsBytes("purged value".getBytes(StandardCharsets.UTF_8)))
                     .isFalse();
             assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU)))
