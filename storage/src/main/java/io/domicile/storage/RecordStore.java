@@ -72,6 +72,9 @@ public interface RecordStore extends AutoCloseable {
         public static final ScannedSlice EMPTY = new ScannedSlice(null, 0);
     }
 
+    /** Both keys are inclusive. */
+    record KeyRange(ByteString firstKey, ByteString lastKey) {}
+
     /** The result of {@link #verifySlice}. */
     record VerifiedSlice(long byteCount, boolean endsPass) {}
 
@@ -202,6 +205,24 @@ public interface RecordStore extends AutoCloseable {
      *     mark comes from {@link #markCustomerDamaged} or from a store of version 4 or earlier
      */
     boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor);
+
+    /**
+     * Like {@link #scanSlice} for all readable records, also of a damaged customer. {@code onLoss} receives the bounds of each unreadable
+     * block before any record above its first key is visited, perhaps again in the next slice. Within them, a record may be outdated.
+     *
+     * @throws DamagedCustomerException if some of the damage has no known bounds
+     */
+    default ScannedSlice salvageSlice(
+            Digest digest,
+            ByteString fromKey,
+            long maxScannedBytes,
+            Consumer<StoredRecord> visitor,
+            Consumer<KeyRange> onLoss) {
+        return scanSlice(digest, fromKey, 0, maxScannedBytes, record -> {
+            visitor.accept(record.toMessage());
+            return true;
+        });
+    }
 
     /** Like {@link #salvageRecords} for the record of {@code key} alone, if it exists. It makes one lookup. */
     boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor);

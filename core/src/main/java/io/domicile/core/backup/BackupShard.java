@@ -47,6 +47,7 @@ public final class BackupShard {
     private final ArrivalCoverage coverage;
     private final ErasurePoller erasures;
     private final HistoryRewriter rewriter;
+    private final HistorySalvager salvager;
     private final CleaningPass cleaning;
     private final ForgottenCustomers forgottenCustomers;
     private final RepositoryVerifier verifier;
@@ -98,8 +99,11 @@ public final class BackupShard {
                         partition,
                         PartitionProgress.newBuilder().setPartition(partition).build()));
         publishState(writtenState);
+        salvager = new HistorySalvager(repository, this::getDurableProgress, settings.pageBytes(), this::forgetKeys);
+        repository.addWriteObserver(salvager);
         durableProgress.forEach((partition, progress) -> followers.put(
-                partition, new PartitionFollower(settings, clock, repository, restorePoints, topology, progress)));
+                partition,
+                new PartitionFollower(settings, clock, repository, salvager, restorePoints, topology, progress)));
         idleFollowers.addAll(followers.values());
         cleaning = new CleaningPass(
                 settings,
@@ -112,7 +116,7 @@ public final class BackupShard {
         forgottenCustomers = new ForgottenCustomers(repository, writtenState.getReconciledIncarnation());
         verifier = new RepositoryVerifier(store);
         rewriter = new HistoryRewriter(repository, this::getDurableProgress, settings.pageBytes());
-        repository.setWriteObserver(rewriter);
+        repository.addWriteObserver(rewriter);
         coverage = new ArrivalCoverage(repository, restorePoints);
         erasures = new ErasurePoller(
                 settings,
@@ -147,7 +151,7 @@ public final class BackupShard {
     public boolean runBackgroundStep() {
         return forgottenCustomers.runStep()
                 || followers.values().stream().anyMatch(PartitionFollower::runBackgroundStep)
-                || (acceptsChanges() && rewriter.runStep())
+                || (acceptsChanges() && (rewriter.runStep() || salvager.runStep()))
                 || (acceptsDeletions() && cleaning.runStep());
     }
 

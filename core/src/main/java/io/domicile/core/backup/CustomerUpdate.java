@@ -52,21 +52,21 @@ final class CustomerUpdate {
      * Stores {@code events}, which the nodes have read together with {@code source} in the window that follows {@code progress}.
      * Returns whether the customer then lacks a snapshot.
      *
-     * @param isRepair the events are of a snapshot that may replace a damaged history
+     * @param replacesHistory the events are of a snapshot that replaces a damaged history
      */
     static boolean applyEvents(
             Repository repository,
             PartitionProgress progress,
             DigestHeader source,
             List<ChangeEvent> events,
-            boolean isRepair) {
+            boolean replacesHistory) {
         CustomerUpdate update = new CustomerUpdate(repository, source, progress);
         if (update.previous.fences(update.incarnation, source.getHeader())) {
             return false;
         }
         update.header =
                 update.previous.adoptHeader(update.incarnation, source.getHeader(), repository.retainsDepartures());
-        if (isRepair && repository.getStore().isCustomerDamaged(update.digest)) {
+        if (replacesHistory) {
             update.header = update.header.eraseHistory();
         }
         update.addArrivalPeriod();
@@ -97,6 +97,10 @@ final class CustomerUpdate {
     }
 
     private void addEvents(List<ChangeEvent> events) {
+        if (!isErased() && repository.getStore().isCustomerDamaged(digest)) {
+            dropEvents();
+            return;
+        }
         try {
             if (header.hasDepartedHistory()) {
                 endDepartedChain();
@@ -109,13 +113,18 @@ final class CustomerUpdate {
                 }
             }
         } catch (DamagedCustomerException _) {
-            // The store has marked the customer, so a repair follows.
-            header = header.withOpenChain(false);
+            dropEvents();
             return;
         }
         if (chains != null) {
             mutations.add(Repository.encodeChains(chains));
         }
+    }
+
+    /** The store has marked the customer, so a repair follows. The {@link HistorySalvager} needs a history without holes. */
+    private void dropEvents() {
+        mutations.clear();
+        header = header.withOpenChain(false);
     }
 
     private void addChange(ChangeEvent change) {

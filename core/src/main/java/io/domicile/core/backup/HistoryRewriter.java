@@ -64,7 +64,7 @@ final class HistoryRewriter implements Repository.WriteObserver {
                 copySlice(openRewrite);
             }
         } catch (DamagedCustomerException _) {
-            // The store has marked the customer, so a repair erases the whole history.
+            // The store has marked the customer, so a repair follows.
             discardRewrite();
         }
         return true;

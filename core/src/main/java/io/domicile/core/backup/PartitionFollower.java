@@ -34,6 +34,7 @@ final class PartitionFollower {
     private final int shardCount;
     private final LocalClock clock;
     private final Repository repository;
+    private final HistorySalvager salvager;
     private final RestorePoints restorePoints;
     private final Digest first;
     private final RepairQueue repairs;
@@ -60,6 +61,7 @@ final class PartitionFollower {
             AgentSettings settings,
             LocalClock clock,
             Repository repository,
+            HistorySalvager salvager,
             RestorePoints restorePoints,
             Topology topology,
             PartitionProgress start) {
@@ -67,9 +69,10 @@ final class PartitionFollower {
         this.clock = clock;
         shardCount = topology.shardCount();
         this.repository = repository;
+        this.salvager = salvager;
         this.restorePoints = restorePoints;
         first = topology.getFirstDigest(start.getPartition());
-        repairs = new RepairQueue(repository, first, topology.getLastDigest(start.getPartition()));
+        repairs = new RepairQueue(repository, salvager, first, topology.getLastDigest(start.getPartition()));
         Digest.joinHalves(start.getRepairDigestsList()).forEach(repairs::requestRepair);
         progress = start.toBuilder().clearRepairDigests().build();
         if (SnapshotRenewal.isUnchecked(start)) {
@@ -314,7 +317,7 @@ final class PartitionFollower {
 
     /** The nodes have no snapshot of the customer, and its history is unreadable. */
     private void clearIfDamaged(Digest digest) {
-        if (repository.getStore().isCustomerDamaged(digest)) {
+        if (salvager.hasFailed(digest)) {
             StoredHeader header = repository.readHeader(digest);
             repository.writeCustomer(digest, header, header.eraseHistory(), List.of());
         }
@@ -357,8 +360,8 @@ final class PartitionFollower {
                 completeTime = Math.max(completeTime, events.get(endIndex).getCompleteTime());
             }
             List<ChangeEvent> own = events.subList(startIndex, endIndex);
-            boolean needsSnapshot =
-                    CustomerUpdate.applyEvents(repository, progress, customer, own, repairedDigest != null);
+            boolean needsSnapshot = CustomerUpdate.applyEvents(
+                    repository, progress, customer, own, repairedDigest != null && salvager.hasFailed(digest));
             // A snapshot that is unfinished, postponed or beyond the window comes by itself.
             if (needsSnapshot
                     && !own.isEmpty()

@@ -21,6 +21,7 @@ final class RepairQueue {
     private static final int STEP_HEADER_COUNT = 4_096;
 
     private final Repository repository;
+    private final HistorySalvager salvager;
     private final RecordStore store;
     private final Digest first;
     private final Digest last;
@@ -32,7 +33,8 @@ final class RepairQueue {
     /** The feed's list of postponed snapshots has omitted a customer. */
     private boolean hasOmittedCustomer;
 
-    RepairQueue(Repository repository, Digest first, Digest last) {
+    RepairQueue(Repository repository, HistorySalvager salvager, Digest first, Digest last) {
+        this.salvager = salvager;
         this.repository = repository;
         this.first = first;
         this.last = last;
@@ -78,7 +80,7 @@ final class RepairQueue {
         store.listDamagedCustomers(first, last, MAX_REPAIR_COUNT).forEach(this::requestRepair);
     }
 
-    /** Skips the customers whose snapshot the feed has brought since the request, because another one would end their chain. */
+    /** Skips the customers whose snapshot the feed has brought since the request, because another one would end their chain. Returns null while the next one awaits its salvage. */
     @Nullable
     Digest findNextDigest() {
         while (!digests.isEmpty()
@@ -86,7 +88,12 @@ final class RepairQueue {
                 && !repository.readHeader(digests.first()).needsSnapshot()) {
             digests.removeFirst();
         }
-        return digests.isEmpty() ? null : digests.first();
+        Digest next = digests.isEmpty() ? null : digests.first();
+        if (next != null && store.isCustomerDamaged(next) && !salvager.hasFailed(next)) {
+            salvager.requestSalvage(next);
+            return null;
+        }
+        return next;
     }
 
     void finishRepair(Digest digest) {

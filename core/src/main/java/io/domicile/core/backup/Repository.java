@@ -35,7 +35,7 @@ final class Repository {
 
     private final RecordStore store;
     private final IntSupplier activeLevel;
-    private WriteObserver observer = (_, _, _) -> {};
+    private final List<WriteObserver> observers = new ArrayList<>();
     private long erasureCount;
 
     /** {@code activeLevel} returns the active feature level of the jurisdiction. */
@@ -60,8 +60,8 @@ final class Repository {
         return store;
     }
 
-    void setWriteObserver(WriteObserver observer) {
-        this.observer = observer;
+    void addWriteObserver(WriteObserver observer) {
+        observers.add(observer);
     }
 
     /** Counts the erased histories, whose bytes the next purge overwrites. */
@@ -119,7 +119,7 @@ final class Repository {
         boolean erases = next.storeGeneration() != previous.storeGeneration();
         erasureCount += erases ? 1 : 0;
         if (!mutations.isEmpty() || !next.equals(previous)) {
-            observer.observeWrite(digest, next, mutations);
+            observers.forEach(observer -> observer.observeWrite(digest, next, mutations));
             store.apply(digest, next.encode(), erases, mutations);
         }
     }
@@ -138,6 +138,15 @@ final class Repository {
         erasureCount++;
         history.install(
                 previous.eraseHistory().withOpenChain(previous.hasOpenChain()).encode());
+    }
+
+    /** Like {@link #replaceHistory}, for a copy whose chains have ended, and that a pending purge has yet to erase. */
+    void installSalvagedHistory(StoredHeader previous, RecordStore.Import history) {
+        erasureCount++;
+        StoredHeader erased = previous.eraseHistory();
+        history.install(new StoredHeader(
+                        erased.source(), erased.incarnation(), erased.storeGeneration(), false, previous.pendingPurge())
+                .encode());
     }
 
     /** Stores a header that has no contents with it. Returns false if it is of an earlier incarnation. */

@@ -176,6 +176,7 @@ final class RepositoryReader {
         int incarnation = selection.chain().getIncarnation();
         customer.setMatch(selection.match())
                 .setTime(selection.time())
+                .setNextTime(selection.nextTime())
                 .setStateIncarnation(incarnation)
                 .setPrecedesRestore(repository.hasRestoreAfter(digest, new Stamp(incarnation, selection.time())));
         return BackupPosition.newBuilder()

@@ -53,7 +53,7 @@ public final class SeedAudit {
     private final Set<Digest> restoredDigests = new TreeSet<>();
     private final Set<Integer> exactIncarnations = new HashSet<>();
 
-    /** The incarnations of the last departures of {@link #departedDigests}. */
+    /** The incarnations of the last departures of {@link #departedDigests}, and those that have forgotten the omitted residents. */
     private final Map<Digest, Integer> departureIncarnations = new HashMap<>();
 
     /** The last parts with erased customers that the backup may not have read. {@link Digest#MIN} stands for every resident. */
@@ -134,7 +134,8 @@ public final class SeedAudit {
         if (summary.getPrecedesRestore()) {
             restoredDigests.add(PartLister.getDigest(summary));
         }
-        if (summary.getMatch() == BackupMatch.BACKUP_MATCH_EXACT) {
+        // Wrong clocks can date a forgotten customer's state like those after the recovery.
+        if (summary.getMatch() == BackupMatch.BACKUP_MATCH_EXACT && !SeedHeaders.isForgotten(summary)) {
             exactIncarnations.add(summary.getStateIncarnation());
             return;
         } else if (page.getFirst()) {
@@ -161,6 +162,9 @@ public final class SeedAudit {
             long version = departure != null ? departure.getDepartureVersion() : 0;
             departureIncarnations.put(
                     PartLister.getDigest(summary), Floors.getIncarnation(version != 0 ? version : header.getVersion()));
+        }
+        if (SeedHeaders.isOmitted(summary)) {
+            departureIncarnations.put(PartLister.getDigest(summary), summary.getIncarnation() + 1);
         }
         for (UnreadLink link : summary.getUnreadLinksList()) {
             unreadPartsByDigest.put(
@@ -282,8 +286,7 @@ public final class SeedAudit {
 
     /** Notes a resident without a readable history, because the seed's own read need not reach the damage. */
     private boolean isSeededWithRecords(BackupCustomer summary) {
-        if (!Customers.isResident(summary.getHeader())
-                || summary.getIncarnation() < summary.getPartitionIncarnation()) {
+        if (!Customers.isResident(summary.getHeader()) || SeedHeaders.isOmitted(summary)) {
             return false;
         } else if (summary.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
             unreadableDigests.add(PartLister.getDigest(summary));

@@ -15,7 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class SeedHeaders {
     private SeedHeaders() {}
 
-    /** Returns null for a resident whom a recovery has forgotten since. {@code customer} is a first part. */
+    /** Returns whether the seed omits a resident whom a recovery has forgotten. One who was created here is kept at an earlier time. */
+    static boolean isOmitted(BackupCustomer customer) {
+        boolean precedesRecovery = customer.getMatch() == BackupMatch.BACKUP_MATCH_EXACT || customer.getNextTime() != 0;
+        return isForgotten(customer) && !(precedesRecovery && Moves.getArrivalGeneration(customer.getHeader()) == 0);
+    }
+
+    static boolean isForgotten(BackupCustomer customer) {
+        return Customers.isResident(customer.getHeader())
+                && customer.getIncarnation() < customer.getPartitionIncarnation();
+    }
+
+    /** Returns null for a customer who {@link #isOmitted}. {@code customer} is a first part. */
     static @Nullable CustomerHeader createHeader(BackupCustomer customer, boolean mayBePartial) {
         CustomerHeader newest = customer.getHeader();
         CustomerHeader.Builder header =
@@ -23,7 +34,7 @@ final class SeedHeaders {
         Placement.Builder placement = header.getPlacementBuilder();
         Residence residence = placement.getResidence();
         if (Customers.isResident(newest)) {
-            if (customer.getIncarnation() < customer.getPartitionIncarnation()) {
+            if (isOmitted(customer)) {
                 return null;
             } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
                 placement.setArrivalAttempt(Moves.getArrivalAttempt(newest.getGeneration(), placement));

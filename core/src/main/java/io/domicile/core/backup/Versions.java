@@ -130,6 +130,13 @@ final class Versions {
         return ByteString.copyFrom(key.getArray(), key.getOffset(), key.getLength() - STAMP_BYTES);
     }
 
+    /** Returns whether both keys are those of versions of one record. */
+    static boolean haveSameRecordPrefix(ByteString key, ByteString otherKey) {
+        return key.startsWith(FIRST_RECORD)
+                && otherKey.startsWith(FIRST_RECORD)
+                && getPrefix(Slice.copyOf(key)).equals(getPrefix(Slice.copyOf(otherKey)));
+    }
+
     /** Returns a key that follows all versions of {@code prefix}, and precedes those of every later prefix. */
     static ByteString skipVersions(ByteString prefix) {
         byte[] key = prefix.toByteArray();

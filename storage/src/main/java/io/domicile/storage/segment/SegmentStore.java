@@ -376,6 +376,16 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public ScannedSlice salvageSlice(
+            Digest digest,
+            ByteString fromKey,
+            long maxScannedBytes,
+            Consumer<StoredRecord> visitor,
+            Consumer<KeyRange> onLoss) {
+        return reader.salvageSlice(digest, fromKey, maxScannedBytes, visitor, onLoss);
+    }
+
+    @Override
     public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
         return reader.salvageRecord(digest, key, visitor);
     }

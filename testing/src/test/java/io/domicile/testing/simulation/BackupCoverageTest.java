@@ -8,15 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.core.backup.BackupException;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
-import io.domicile.protocol.wire.BackupVerification;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -186,37 +185,94 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The agent drops the whole history of a customer with one damaged record",
-            withExceptions = KnownBugException.class)
     void keepsIntactVersionsBesideDamagedOne() {
         BackupScript.run(backups -> {
-            SimulatedBackupAgent agent = backups.getAgent(EU);
             long time = backups.waitForRestorePoint(EU);
             String damagedValue = "damaged value ".repeat(200);
             backups.script.write(EU, "key", damagedValue);
+            long damagedTime = backups.takeTime(EU);
             backups.script.write(EU, "key", "new");
-            backups.waitForRestorePoint(EU);
+            long laterTime = backups.waitForRestorePoint(EU);
+            backups.script.write(EU, "key", "newest");
+
+            damageValue(backups, damagedValue);
+
+            assertThat(backups.readExactValues(EU, time)).containsExactly("old");
+            assertThat(backups.readExactValues(EU, damagedTime)).isEmpty();
+            assertThat(backups.readExactValues(EU, laterTime)).containsExactly("new");
+            assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU)))
+                    .containsExactly("newest");
+            assertThat(BackupTest.verifyRepository(backups.script, backups.getAgent(EU))
+                            .getDamagedCustomerCount())
+                    .isZero();
+        });
+    }
+
+    @Test
+    void hasGapOnlyAroundDamagedBlockOfOneKey() {
+        BackupScript.run(backups -> {
+            SimulatedBackupAgent agent = backups.getAgent(EU);
             agent.stop(false);
-            agent.device.corrupted = true;
-            for (String path : agent.device.disk.listPaths()) {
-                String bytes = agent.device.readFile(path);
-                for (int offset = bytes.indexOf(damagedValue);
-                        offset >= 0;
-                        offset = bytes.indexOf(damagedValue, offset + 1)) {
-                    agent.device.disk.corruptBit(path, offset + damagedValue.length() / 2);
-                }
+            List<Long> times = new ArrayList<>();
+            for (int index = 0; index < 200; index++) {
+                backups.script.write(EU, "key", "balance " + index + " of the account");
+                times.add(backups.script
+                        .cluster
+                        .monitor
+                        .getTracker(backups.script.customer)
+                        .getLatestHeader(EU)
+                        .getCommitTime());
             }
             agent.start();
 
-            CompletableFuture<BackupVerification> verification = new CompletableFuture<>();
-            agent.getShard(backups.script.customer.digest()).verifyRepository(verification::complete);
-            assertThat(backups.transfers.await(verification).getDamagedCustomerCount())
-                    .isOne();
-            backups.script.runForMillis(10_000);
+            damageValue(backups, "balance 100 of the account");
+
+            List<Integer> missingIndexes = new ArrayList<>();
+            for (int index = 0; index < times.size(); index++) {
+                List<String> values = backups.readExactValues(EU, times.get(index));
+                if (values.isEmpty()) {
+                    missingIndexes.add(index);
+                } else {
+                    assertThat(values).containsExactly("balance " + index + " of the account");
+                }
+            }
+            assertThat(missingIndexes).contains(100).hasSizeLessThan(40);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing shows which keys and times a damaged block of several keys had",
+            withExceptions = KnownBugException.class)
+    void keepsStateBeforeWriteInDamagedBlockOfSeveralKeys() {
+        BackupScript.run(backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            for (int index = 0; index < 20; index++) {
+                backups.script.write(EU, "ledger " + index, "entry " + index + " of the ledger");
+            }
+
+            damageValue(backups, "entry 5 of the ledger");
 
             checkValue(backups.readExactValues(EU, time), "old");
         });
+    }
+
+    /** Flips a bit in each stored copy of {@code value}, and waits for the repair. */
+    private static void damageValue(BackupScript backups, String value) {
+        SimulatedBackupAgent agent = backups.getAgent(EU);
+        backups.waitForRestorePoint(EU);
+        agent.stop(false);
+        agent.device.corrupted = true;
+        for (String path : agent.device.disk.listPaths()) {
+            String bytes = agent.device.readFile(path);
+            for (int offset = bytes.indexOf(value); offset >= 0; offset = bytes.indexOf(value, offset + 1)) {
+                agent.device.disk.corruptBit(path, offset + value.length() / 2);
+            }
+        }
+        agent.start();
+        assertThat(BackupTest.verifyRepository(backups.script, agent).getDamagedCustomerCount())
+                .isOne();
+        backups.script.runForMillis(10_000);
     }
 
     /** The clocks of {@code us} are never wrong. Its agent is down until they have passed the time that an arrival has brought. */

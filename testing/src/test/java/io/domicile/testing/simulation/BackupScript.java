@@ -64,15 +64,31 @@ final class BackupScript {
                 steps);
     }
 
+    /** Leaves the payee's creation to {@code steps}. */
+    static void runWithoutPayee(Consumer<BackupScript> steps) {
+        runWithoutPayee(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT),
+                DEFAULT_FEED_RETENTION_SECONDS,
+                2,
+                steps);
+    }
+
     private static void run(
+            Topology original, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
+        runWithoutPayee(original, feedRetentionSeconds, neighborCount, backups -> {
+            backups.script.initializeCustomer();
+            backups.waitForRestorePoint(EU);
+            steps.accept(backups);
+        });
+    }
+
+    private static void runWithoutPayee(
             Topology original, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
                 FeedConsumer.enableFeeds(original, feedRetentionSeconds), RETENTION_SECONDS);
         TransferScript.runWithNeighbors(topology, neighborCount, ShardSettings.DEFAULT, transfers -> {
             BackupScript backups = new BackupScript(transfers);
             backups.agents.forEach(SimulatedBackupAgent::start);
-            transfers.script.initializeCustomer();
-            backups.waitForRestorePoint(EU);
             steps.accept(backups);
         });
     }

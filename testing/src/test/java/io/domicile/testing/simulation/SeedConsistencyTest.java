@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.RecordStore;
+import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -238,6 +239,27 @@ class SeedConsistencyTest {
             backups.script.waitUntil(() -> stores.stream()
                     .noneMatch(store -> String.valueOf(store.getHeader(transfers.payee.digest()))
                             .contains("unread_links")));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedsCustomerWhomRecoveryHasForgottenOnlyAtEarlierTime(boolean seedsBeforeRecovery) {
+        BackupScript.runWithoutPayee(backups -> {
+            TransferScript transfers = backups.transfers;
+            List<SimulatedDisk.Snapshot> snapshots = RegionRecoveryTest.takeSnapshots(backups.script, EU);
+            backups.script.initializeCustomer();
+            payAndRequireSuccess(transfers);
+            long earlierTime = backups.waitForRestorePoint(EU);
+            LostArrivalRecoveryTest.recoverFromSnapshots(backups.script, EU, snapshots);
+            backups.script.runForMillis(5_000);
+            long laterTime = backups.waitForRestorePoint(EU);
+
+            backups.restoreJurisdiction(EU, seedsBeforeRecovery ? earlierTime : laterTime);
+
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(seedsBeforeRecovery ? 90L : 100L);
+            assertThat(transfers.findBalance(EU, transfers.payee))
+                    .isEqualTo(seedsBeforeRecovery ? Optional.of(10L) : Optional.empty());
         });
     }
 

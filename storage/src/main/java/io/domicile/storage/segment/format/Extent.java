@@ -161,8 +161,13 @@ public final class Extent {
     /** Returns the first key if the extent is too large to have a second record, or else null. */
     public byte @Nullable [] findOnlyKey() {
         return getBlockEnd(0) - getBlockStart(0) > SegmentStoreSettings.MAX_EXTENT_BYTES + Integer.BYTES
-                ? Arrays.copyOfRange(bytes, startOffset + getKeysOffset(), startOffset + getKeyEnd(0))
+                ? copyFirstKey(0)
                 : null;
+    }
+
+    public byte[] copyFirstKey(int blockIndex) {
+        int keyOffset = blockIndex == 0 ? getKeysOffset() : getKeyEnd(blockIndex - 1);
+        return Arrays.copyOfRange(bytes, startOffset + keyOffset, startOffset + getKeyEnd(blockIndex));
     }
 
     private int getKeysOffset() {

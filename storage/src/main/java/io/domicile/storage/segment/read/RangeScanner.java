@@ -2,6 +2,8 @@ package io.domicile.storage.segment.read;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore.KeyRange;
 import io.domicile.storage.RecordStore.ScannedSlice;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.EncodedRecord;
@@ -99,7 +101,27 @@ final class RangeScanner {
             long minVersion,
             long maxScannedBytes,
             Predicate<EncodedRecord> visitor) {
-        MergingCursor cursor = openCursor(customer, fromKey, false, minVersion);
+        return scanSlice(openCursor(customer, fromKey, false, minVersion), minVersion, maxScannedBytes, visitor);
+    }
+
+    /** Implements {@code RecordStore.salvageSlice}. */
+    ScannedSlice salvageSlice(
+            Customer customer,
+            byte[] fromKey,
+            long maxScannedBytes,
+            Consumer<StoredRecord> visitor,
+            Consumer<KeyRange> onLoss) {
+        MergingCursor cursor = MergingCursor.createSkipping(extentReader, fromKey, onLoss);
+        buffer.prepareScan(customer);
+        customer.addSourcesTo(cursor);
+        return scanSlice(cursor, 0, maxScannedBytes, record -> {
+            visitor.accept(record.decode());
+            return true;
+        });
+    }
+
+    private static ScannedSlice scanSlice(
+            MergingCursor cursor, long minVersion, long maxScannedBytes, Predicate<EncodedRecord> visitor) {
         long overheadBytes = 0;
         for (EncodedRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
             boolean isSelected = minVersion == 0 ? !record.isDeleted() : record.getVersion() >= minVersion;

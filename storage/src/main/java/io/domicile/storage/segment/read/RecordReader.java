@@ -246,6 +246,23 @@ public final class RecordReader implements AutoCloseable {
                         customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
     }
 
+    public ScannedSlice salvageSlice(
+            Digest digest,
+            ByteString fromKey,
+            long maxScannedBytes,
+            Consumer<StoredRecord> visitor,
+            Consumer<RecordStore.KeyRange> onLoss) {
+        ScannedSlice[] slice = {ScannedSlice.EMPTY};
+        boolean hasKnownBounds = runSalvage(digest, customer -> {
+            slice[0] = scanner.salvageSlice(customer, fromKey.toByteArray(), maxScannedBytes, visitor, onLoss);
+            return true;
+        });
+        if (!hasKnownBounds) {
+            throw new DamagedCustomerException();
+        }
+        return slice[0];
+    }
+
     public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
         return runSalvage(
                 digest,

@@ -1,11 +1,13 @@
 package io.domicile.storage.segment.run;
 
+import io.domicile.storage.RecordStore.KeyRange;
 import io.domicile.storage.segment.format.EncodedRecord;
 import io.domicile.storage.segment.format.RecordCursor;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.memtable.Memtable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Yields the newest record or deletion of each key from sources that are added from newest to oldest. */
@@ -33,6 +35,7 @@ public final class MergingCursor implements RecordCursor {
     private long minVersion;
     private byte @Nullable [] minSalvagedKey;
     private boolean hasSkippedData;
+    private @Nullable Consumer<KeyRange> onLoss;
 
     /** Ascends from {@code startKey} inclusive, or descends from it exclusive. A null key is above all keys. */
     public MergingCursor(ExtentReader reader, byte @Nullable [] startKey, boolean reverse) {
@@ -45,6 +48,13 @@ public final class MergingCursor implements RecordCursor {
     public static MergingCursor createSalvaging(ExtentReader reader, byte[] minKey) {
         MergingCursor cursor = new MergingCursor(reader, null, true);
         cursor.minSalvagedKey = minKey;
+        return cursor;
+    }
+
+    /** Returns an ascending cursor that skips unreadable blocks, and passes their bounds to {@code onLoss}. */
+    public static MergingCursor createSkipping(ExtentReader reader, byte[] startKey, Consumer<KeyRange> onLoss) {
+        MergingCursor cursor = new MergingCursor(reader, startKey, false);
+        cursor.onLoss = onLoss;
         return cursor;
     }
 
@@ -76,6 +86,8 @@ public final class MergingCursor implements RecordCursor {
     private RecordCursor openRun(long[] extents, int runStart, int runEnd) {
         if (minSalvagedKey != null) {
             return new SalvageCursor(reader, extents, runStart, runEnd, minSalvagedKey, () -> hasSkippedData = true);
+        } else if (onLoss != null && startKey != null) {
+            return new BlockSkippingCursor(reader, extents, runStart, runEnd, startKey, onLoss);
         }
         return minVersion == 0 || startKey == null
                 ? new RunCursor(reader, extents, runStart, runEnd, startKey, reverse)
