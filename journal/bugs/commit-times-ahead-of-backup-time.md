@@ -13,8 +13,10 @@ since one wrong clock would then make intact history unreadable. All new fields 
 
 **Cost.** The refused period starts at the agent's previous window, so it includes an absence of the agent before the jump.
 
-**Limit.** A wall time is still compared with commit times, and can give an older state, in these cases: the jump is shorter than 2 s; the time is
-in the jump's last second, or between its end and the moment at which the clocks pass the counter; the agent was absent or of 0.4.0 throughout;
-or the jurisdiction's own clocks were fast when the agent read the jump. Exact answers need a wall time in every change.
+**Second fix.** That missed jumps below 2 s, their last second, and those during an absence of the agent. Each shard now notes in memory where its counter skips a period more than 1 s ahead of the
+median and the local clock, and answers each poll of an agent with up to 16 such periods. Any node that has kept running tells a returning agent. The first check remains for a jump that no running process has seen.
 
-**Tests.** `TimeJumpTest`. Expected to fail, in `BackupCoverageTest`: the four tests named `returnsNoOldState*`.
+**Limit.** A wall time is still compared with commit times, and can give an older state, in these cases: the lead is below 1 s, by which correct clocks may differ; the time is within 50 ms of a commit time that is ahead,
+where it may be a restore point; or all nodes have restarted, and the clocks have caught up before the agent returns. If the jurisdiction's own clocks are all fast, no process there can know that.
+
+**Tests.** `TimeJumpTest`, and the tests named `returnsNoOldState*` in `BackupCoverageTest`. Three failed before the second fix, and `returnsNoOldStateWhileOwnClocksAreFast` is expected to fail.

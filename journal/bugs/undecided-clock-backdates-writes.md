@@ -1,4 +1,4 @@
-# While the clocks are undecided, a backup gets writes from after its time (open)
+# While the clocks are undecided, a backup gets writes from after its time
 
 **Found by** a model that tested the fix of [wrong clocks beside a silent region](wrong-clock-beside-silent-region.md), on real processes.
 
@@ -14,7 +14,9 @@ one fast clock moved the commit times ahead. That cannot be undone, and spreads 
 **Rejected by reasoning.** Refusing all writes breaks the promise that writes never depend on a clock. A stored reference is useless after a restart,
 since no clock measures the downtime reliably. A flag in the feed's pages misses an agent that is down meanwhile, as it is in the test.
 
-**Left to try.** An undecided leader logs both bounds in its entries, behind a feature level. The feed passes them on, and the agent refuses a wall time
-between them, as `TimeJumps` does.
+**Fix.** An undecided leader notes the period between its two clocks in memory, and reports it [like a jump](commit-times-ahead-of-backup-time.md) in each answer to an agent's poll, so an agent
+that was down learns it too. The agent refuses a time in it, except its newest restore point. No entry changes, so nothing is gated.
 
-**Test.** `BackupCoverageTest.returnsNoLaterWriteAfterUndecidedClocks`, which is expected to fail.
+**Cost.** The states of that period stay unreadable, even if the right clock has dated them. The period is forgotten if those leaders restart before the agent returns.
+
+**Test.** `BackupCoverageTest.returnsNoLaterWriteAfterUndecidedClocks` failed before.

@@ -128,7 +128,11 @@ public final class BackupShard {
                 volume,
                 this::createReport,
                 this::forgetKeys,
-                rewriter::requestRewrite);
+                rewriter::requestRewrite,
+                answer -> followers
+                        .values()
+                        .forEach(
+                                follower -> follower.addTimeJumps(answer.getIncarnation(), answer.getTimeJumpsList())));
         erasures.getRetiredDisks().addAll(writtenState.getRetiredDisksList());
     }
 
@@ -195,8 +199,9 @@ public final class BackupShard {
                                     HybridTimes.formatTime(progress.getEarliestTime()),
                                     HybridTimes.formatTime(progress.getRestorePoint())));
         }
-        if (query.getIsWallTime()) {
-            TimeJumps.requireOutsideJumps(progress, query.getTime());
+        // A seed prints the newest restore point, and the other nodes' seeds repeat it.
+        if (query.getIsWallTime() && query.getTime() != restorePoints.computeLowestTime()) {
+            TimeJumps.requireOutsideJumps(getFollower(first).listTimeJumps(), query.getTime());
         }
         Digest last = Collections.min(List.of(
                 new Digest(query.getLastDigestHigh(), query.getLastDigestLow()),

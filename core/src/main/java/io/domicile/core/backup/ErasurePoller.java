@@ -67,6 +67,7 @@ final class ErasurePoller {
     private final Supplier<BackupReport> reportSource;
     private final Consumer<Digest> onTombstone;
     private final Consumer<Digest> onPendingPurge;
+    private final Consumer<BackupErasures> onTimeJumps;
     private final Map<Integer, NodeState> nodesById = new HashMap<>();
     private final Set<Job> openJobs = new HashSet<>();
     private final Map<Job, Runnable> deferredPurges = new LinkedHashMap<>();
@@ -94,7 +95,9 @@ final class ErasurePoller {
             Volume volume,
             Supplier<BackupReport> reportSource,
             Consumer<Digest> onTombstone,
-            Consumer<Digest> onPendingPurge) {
+            Consumer<Digest> onPendingPurge,
+            Consumer<BackupErasures> onTimeJumps) {
+        this.onTimeJumps = onTimeJumps;
         this.settings = settings;
         this.clock = clock;
         this.repository = repository;
@@ -166,6 +169,9 @@ final class ErasurePoller {
                     BackupErasures erasures = response.getBackupErasures();
                     isRetired |= erasures.getIsRetired();
                     retiredDisks.addAll(erasures.getRetiredDisksList());
+                    if (erasures.getTimeJumpsCount() > 0) {
+                        onTimeJumps.accept(erasures);
+                    }
                     if (erasures.getMapVersion() > getMap().version()) {
                         cluster.refreshTopology(nodeId);
                     }

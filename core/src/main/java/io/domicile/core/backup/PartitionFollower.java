@@ -14,6 +14,7 @@ import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TimeJump;
 import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -100,6 +101,17 @@ final class PartitionFollower {
 
     void requestRepair(Digest digest) {
         repairs.requestRepair(digest);
+    }
+
+    /** Adds the {@code jumps} that a node of {@code incarnation} has reported. It repeats them. */
+    void addTimeJumps(int incarnation, List<TimeJump> jumps) {
+        if (incarnation == progress.getPosition().getIncarnation()) {
+            progress = TimeJumps.addJumps(progress, jumps);
+        }
+    }
+
+    List<TimeJump> listTimeJumps() {
+        return progress.getTimeJumpsList();
     }
 
     /** Gives up the times before the retention by this clock alone, up to the agent's restore point, which cannot advance without space. */

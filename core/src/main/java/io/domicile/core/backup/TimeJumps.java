@@ -1,11 +1,11 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.time.TimeJumpList;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PartitionProgress;
 import io.domicile.protocol.wire.TimeJump;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,43 +19,46 @@ final class TimeJumps {
     /** The first restore point after a jump is the lowest of all partitions, so it can precede this partition's first window. */
     private static final long END_MARGIN_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    private static final int MAX_JUMP_COUNT = 4;
-
     private TimeJumps() {}
 
-    /** Returns {@code progress} with the jump of the window that {@code page} ends, if any, and without jumps before the retention. */
+    /** Returns {@code progress} with the jump of the window that {@code page} ends, if any. It shows one that only a former process has seen. */
     static PartitionProgress recordWindow(PartitionProgress progress, ChangePage page) {
         long fromTime = progress.getPosition().getFromTime();
         long startTime = fromTime != 0 ? fromTime : progress.getPreviousFromTime();
         long endTime = page.getWindow().getEndTime();
-        List<TimeJump> jumps = new ArrayList<>(progress.getTimeJumpsList());
-        jumps.removeIf(jump -> jump.getEndTime() <= progress.getEarliestTime());
-        // A recovery can discard the history whose times were ahead.
-        jumps.replaceAll(jump -> jump.toBuilder()
-                .setEndTime(Math.min(jump.getEndTime(), endTime))
-                .build());
+        PartitionProgress.Builder next = progress.toBuilder();
+        if (fromTime == 0) {
+            // A recovery can discard the history whose times were ahead.
+            next.getTimeJumpsBuilderList().forEach(jump -> jump.setEndTime(Math.min(jump.getEndTime(), endTime)));
+        }
         if (startTime != 0
                 && page.getWallTime() != 0
                 && endTime - Math.max(startTime, page.getWallTime()) > MIN_JUMP_MICROS) {
-            TimeJump.Builder jump =
-                    TimeJump.newBuilder().setStartTime(startTime).setEndTime(endTime - END_MARGIN_MICROS);
-            if (jumps.size() == MAX_JUMP_COUNT) {
-                TimeJump last = jumps.removeLast();
-                jump.setStartTime(Math.min(startTime, last.getStartTime()))
-                        .setEndTime(Math.max(jump.getEndTime(), last.getEndTime()));
-            }
-            jumps.add(jump.build());
+            next.addTimeJumpsBuilder().setStartTime(startTime).setEndTime(endTime - END_MARGIN_MICROS);
         }
-        return progress.toBuilder().clearTimeJumps().addAllTimeJumps(jumps).build();
+        return addJumps(next.build(), List.of());
     }
 
-    /** Throws {@link BackupException} if {@code wallTime} is inside a jump. */
-    static void requireOutsideJumps(PartitionProgress progress, long wallTime) {
-        for (TimeJump jump : progress.getTimeJumpsList()) {
+    /** Returns {@code progress} with {@code added}, and without the jumps before the retention. */
+    static PartitionProgress addJumps(PartitionProgress progress, List<TimeJump> added) {
+        TimeJumpList jumps = new TimeJumpList(progress.getTimeJumpsList());
+        jumps.addJumps(added.stream()
+                .filter(jump -> jump.getEndTime() > progress.getEarliestTime())
+                .toList());
+        jumps.removeJumpsUpTo(progress.getEarliestTime());
+        return progress.toBuilder()
+                .clearTimeJumps()
+                .addAllTimeJumps(jumps.listJumps())
+                .build();
+    }
+
+    /** Throws {@link BackupException} if {@code wallTime} is inside one of {@code jumps}. */
+    static void requireOutsideJumps(List<TimeJump> jumps, long wallTime) {
+        for (TimeJump jump : jumps) {
             if (wallTime > jump.getStartTime() && wallTime < jump.getEndTime()) {
                 throw new BackupException(
                         FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
-                        ("the state at %s is unknown, because wrong clocks have made commit times jump from %s to %s; give a time"
+                        ("the state at %s is unknown, because wrong clocks have made commit times jump or lag from %s to %s; give a time"
                                         + " before that, or a later restore point or commit time")
                                 .formatted(
                                         HybridTimes.formatTime(wallTime),

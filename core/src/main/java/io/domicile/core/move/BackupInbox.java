@@ -191,6 +191,7 @@ public final class BackupInbox {
             }
         }
         exchangeCoverage(agent, exchange, answer);
+        answer.addAllTimeJumps(customers.getHybridClock().listJumps());
         agent.historyLookups.exchangeQueries(exchange, answer);
         return answer.setHasMore(!agent.requests.isEmpty() || !agent.coverageQueries.isEmpty())
                 .build();

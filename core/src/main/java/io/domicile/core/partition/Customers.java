@@ -135,7 +135,7 @@ public final class Customers {
         return steadyClock;
     }
 
-    HybridClock getHybridClock() {
+    public HybridClock getHybridClock() {
         return hybridClock;
     }
 

@@ -1,7 +1,11 @@
 package io.domicile.core.runtime;
 
 import io.domicile.core.time.MedianClock;
+import io.domicile.core.time.TimeJumpList;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.LogRecord;
+import io.domicile.protocol.wire.TimeJump;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,6 +25,10 @@ public final class HybridClock {
     /** How far a shard that is ahead of this one's clocks advances until its time has passed two exchanges. */
     private static final long MAX_COUNTER_LEAD_MICROS = 1_250_000;
 
+    /** The counters of two shards that have adopted the same time differ by less, so no restore point lies this far inside a jump. */
+    private static final long JUMP_MARGIN_MICROS = 50_000;
+
+    private final TimeJumpList jumps = new TimeJumpList(List.of());
     private final MedianClock medianClock;
     private final Durability durability;
     private long highestTime;
@@ -51,11 +59,35 @@ public final class HybridClock {
 
     /** Returns a time above {@code previousTime} for the next entry that the shard logs. Only that raises the counter. */
     public long computeNextTime(long previousTime) {
+        if (medianClock.hasConflictingClocks()) {
+            addJump(
+                    TimeUnit.MILLISECONDS.toMicros(medianClock.getLowerWallMillis()),
+                    TimeUnit.MILLISECONDS.toMicros(medianClock.getUpperWallMillis()));
+        }
         return Math.max(Math.max(highestTime, previousTime) + 1, medianClock.readCommitMicros());
     }
 
     public void observeTime(long time) {
+        if (time - highestTime > 2 * JUMP_MARGIN_MICROS
+                && medianClock.isAheadOfClocks(TimeUnit.MICROSECONDS.toMillis(time))) {
+            addJump(
+                    Math.max(
+                            highestTime + JUMP_MARGIN_MICROS,
+                            TimeUnit.MILLISECONDS.toMicros(medianClock.getLowerWallMillis())),
+                    time - JUMP_MARGIN_MICROS);
+        }
         highestTime = Math.max(highestTime, time);
+    }
+
+    /** Lists the periods whose wall times a backup must refuse. */
+    public List<TimeJump> listJumps() {
+        return jumps.listJumps();
+    }
+
+    /** An agent that has been absent for longer than any feed's retention has a gap there anyway. */
+    private void addJump(long startTime, long endTime) {
+        jumps.removeJumpsUpTo(getMedianTime() - TimeUnit.SECONDS.toMicros(Limits.MAX_FEED_RETENTION_SECONDS));
+        jumps.addJump(startTime, endTime);
     }
 
     void observeSharedTime(long time) {

@@ -90,6 +90,17 @@ public final class MedianClock {
         return hasMedian && upperOffsetMillis - lowerOffsetMillis <= MAX_DISAGREEMENT_MILLIS;
     }
 
+    /** Unlike the negation of {@link #isDecided}, it is false until another region has sent a sample. */
+    public boolean hasConflictingClocks() {
+        return upperOffsetMillis - lowerOffsetMillis > MAX_DISAGREEMENT_MILLIS;
+    }
+
+    /** Returns whether {@code wallMillis} exceeds both the median and the local clock by more than correct clocks differ. */
+    public boolean isAheadOfClocks(long wallMillis) {
+        return hasMedian
+                && wallMillis - Math.max(getUpperWallMillis(), clock.getWallMillis()) > MAX_DISAGREEMENT_MILLIS;
+    }
+
     /** Returns the reference as a wall time for the peers, any of which may lack a region's samples, or 0 if there is none. */
     public long getSharedReferenceMillis() {
         return hasReference ? clock.getRecentMillis() + referenceOffsetMillis : 0;

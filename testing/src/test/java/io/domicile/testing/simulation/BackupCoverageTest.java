@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.core.backup.BackupException;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -137,6 +139,7 @@ class BackupCoverageTest {
 
             long time = writeTwiceAndStartAgent(backups, EU);
 
+            requireValueOrReportedGap(backups, time, "first");
             checkValue(backups.readExactValues(EU, time), "first");
         });
     }
@@ -180,6 +183,7 @@ class BackupCoverageTest {
             backups.getAgent(EU).start();
             backups.waitForRestorePoint(EU);
 
+            requireValueOrReportedGap(backups, time, "first");
             checkValue(backups.readExactValues(EU, time), "first");
         });
     }
@@ -277,9 +281,6 @@ class BackupCoverageTest {
 
     /** The clocks of {@code us} are never wrong. Its agent is down until they have passed the time that an arrival has brought. */
     @Test
-    @ExpectedToFail(
-            value = "The agent detects a jump of the commit times only while they are ahead of the clocks",
-            withExceptions = KnownBugException.class)
     void returnsNoOldStateAfterArrivalFromFastClocks() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -303,15 +304,11 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The agent ignores a jump of less than 2 s", withExceptions = KnownBugException.class)
     void returnsNoOldStateInShortJump() {
         checkStateBeforeEndOfJump(1_700);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The agent accepts a time in the last second of a jump",
-            withExceptions = KnownBugException.class)
     void returnsNoOldStateInLastSecondOfJump() {
         checkStateBeforeEndOfJump(20_000);
     }
@@ -327,14 +324,11 @@ class BackupCoverageTest {
             backups.script.write(EU, "key", "new");
             long wallTime = backups.waitForRestorePoint(EU) - stepMillis * 1_000;
 
-            checkValueOrRefusal(backups, EU, wallTime, "new");
+            checkPromise(() -> checkValueOrRefusal(backups, EU, wallTime, "new"));
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "While the median clock is undecided, the slower of two clocks dates the writes",
-            withExceptions = KnownBugException.class)
     void returnsNoLaterWriteAfterUndecidedClocks() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -381,11 +375,19 @@ class BackupCoverageTest {
         });
     }
 
+    /** The command line refuses a later state, and an earlier one that has a next time. */
+    private static void requireValueOrReportedGap(BackupScript backups, long time, String expectedValue) {
+        BackupCustomer copy = backups.getAgent(EU).readCustomer(backups.script.customer.digest(), time);
+        if (copy.getMatch() != BackupMatch.BACKUP_MATCH_LATER && copy.getNextTime() == 0) {
+            assertThat(BackupTest.listValues(copy)).containsExactly(expectedValue);
+        }
+    }
+
     private static void checkValueOrRefusal(
             BackupScript backups, int jurisdiction, long wallTime, String expectedValue) {
         try {
-            checkValue(
-                    TimeJumpTest.readValues(backups.script, backups.getAgent(jurisdiction), wallTime), expectedValue);
+            assertThat(TimeJumpTest.readValues(backups.script, backups.getAgent(jurisdiction), wallTime))
+                    .containsExactly(expectedValue);
         } catch (BackupException refusal) {
             assertThat(refusal).hasMessageContaining("clocks");
         }
