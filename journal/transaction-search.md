@@ -15,7 +15,7 @@ jurisdiction served again. Half of a transfer could be spent meanwhile, an inter
 | From when? | Each run's own estimate, or a stored time. | The order stores it. A later recovery keeps the start of a search that is pending, or whose end lies in the lost time, since its quarantines may be lost. |
 | How are the links of a departed customer read? | By the command, or across the border. | By optional fields of the locate query. An operator's certificate is valid in one jurisdiction only. The answer needs no mark and no agent, so two recoveries never wait for each other's search. |
 | A counterpart has only an intent. | Wait for its resolve, or ask its decider. | Ask. A damaged decider would block the jurisdiction. If the decider has left, the inquiry would abort the intent, so the part counts as missing. |
-| A restore removes links. | Keep them, or store a horizon. | A horizon, as the link record of time 0, which no release scans. Links are unbounded, and unreadable after damage. |
+| A restore removes links. | Keep them, or store a horizon. | The newest readable ones, and a horizon, as the link record of time 0, which no release scans. Links are unbounded, and unreadable after damage. |
 | Links expire after 24 hours. | Quarantine all customers of old partitions, or refuse. | Refuse, with an option. An idle shard records once per hour that it is caught up, so it does not look old. Watermarks pause while the search is pending. |
 | A party was erased. | Keep its counterparts in the tombstone, or list it. | List it. The tombstone goes to every jurisdiction for ever, and would keep an erased customer's relations. The exit code stays 0, as for any repeated erasure: no part of it is served, and no command could check it later. |
 
@@ -29,7 +29,5 @@ was not measured. An interrupted command leaves the jurisdiction refused until i
 ## Not covered
 
 - A node of 0.4.0 ignores the mark, and a command of 0.4.0 sets none.
-- The search starts by the age of the disks. A customer who is rolled back further, because of damage or to the copy of an earlier stay, can lack older parts.
-- A party abroad is listed, and not quarantined.
-
-`SearchCoverageTest` shows the last two, with the rollback caused by damage.
+- A customer who is [rolled back](bugs/search-misses-rolled-back-customer.md) to more than 20 hours before the search's start can lack older parts. It is listed by name.
+- An [erased party](bugs/search-misses-part-of-restored-party.md) has no links.

@@ -6,9 +6,11 @@
 
 **Cause.** The recovery serves the copy of the earlier stay. The only surviving link is at the payee abroad, whom the search never visits.
 
-**Open.** `TransactionSearchTest.servesNoHalfTransferFromCopyOfEarlierStay` is expected to fail.
+**Fix.** The source of a move records whether the customer leaves without a link of that stay (`Move.has_no_links`), and its inventory has the time of such a departure.
+The recovery quarantines an earlier stay as `unproven_copy` if another jurisdiction has a higher version, unless every later departure from there proves that it had no link, at most 20 hours after the copy.
 
-**Failed attempt.** The source of the return reported the customer's version at that move, and a copy with a lower one was quarantined. A version also rises without a write,
-so that quarantined a customer who had lost nothing, and two tests of `ConcurrentRecoveryOrderTest` failed.
+**Failed attempt.** The version alone also rises without a write, so it quarantined customers who had lost nothing. Three tests of concurrent recoveries showed that.
 
-**Not tried.** A move could record the decision time of the customer's newest link, for a comparison with the copy's commit time.
+**Test.** `TransactionSearchTest.servesNoHalfTransferFromCopyOfEarlierStay`.
+
+**Cost.** A lookup and a scan of one record at each cutover, which were not timed. The field needs level 2; after an earlier move, the version alone decides. The counterpart abroad stays served.

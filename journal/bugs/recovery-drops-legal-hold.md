@@ -10,7 +10,11 @@ and its erasure destroyed the only records, in the backup.
 **Fix.** The audit log records the flags and the commit time after each edit. The source's tombstone keeps `has_holds`, and reports it in the inventory. The reconciliation
 sets the newer of both states before the group serves, and adds the name `recovered` if the restored header is older. A lost customer is checked, and lists its holds.
 
-**Rejected.** Edits of a lost customer's holds. A hold's name is contents, which a client sends only to a resident, so the operator restores the customer first.
+A hold's name is contents, which a client sends only to a resident, so the erasure of a lost customer first needed a restore. Its holds have only the fixed name `recovered`, which is no contents,
+so its removal now needs no residence (`HoldAndPurgeRecoveryTest.erasesLostCustomerAfterRemovalOfHoldWithoutRestore`, `LostMovesIT.erasesLostCustomerAfterRemovalOfHold`).
+
+**Open.** A source of release 0.4.0 has cleared `has_holds` at the cutover, so no node has the fact, and only the audit logs show it. The alternative gives every customer who is lost after
+such a move a hold that may never have existed. It was not built.
 
 **Limit.** A put without a stated result counts as a hold that blocks moves. The logs of 0.4.0 do not say which hold a removal has named.
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies requests, and creates the failures of invalid ones. */
 public final class Requests {
+    /** Stands for the holds whose names a restore or a recovery has lost. Unlike other names, it is no contents. */
+    public static final String RECOVERED_HOLD_NAME = "recovered";
+
     private static final String CATALOG_SUFFIX = ":$catalog";
 
     private Requests() {}
@@ -77,7 +80,7 @@ public final class Requests {
         return request.hasTransaction()
                 || (request.hasScan() && !request.getScan().getReadsDuplicate())
                 || request.hasRestoreRecords()
-                || editsHolds(request)
+                || (editsHolds(request) && !request.getRemoveHold().getName().equals(RECOVERED_HOLD_NAME))
                 || !request.getReadChanges()
                         .getWindow()
                         .getSnapshot()

@@ -135,6 +135,9 @@ final class RestorePlan implements Closeable {
                         ? backup.allRecordsReader().get()
                         : Collections.emptyIterator(),
                 resultBuffer);
+        if (backup.summary().getPrecedesRecovery()) {
+            part.setResultVersions(results.getVersions());
+        }
         StoredRecord restores = results.getRestores();
         part.setRestoreHistory(restores == null ? ByteString.EMPTY : restores.getValue());
         Effect effect = visitDifferences(backup, this::addOperation);

@@ -1,6 +1,7 @@
 package io.domicile.client.internal;
 
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerListEntry;
 import io.domicile.protocol.wire.FailureCode;
@@ -12,12 +13,14 @@ import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.protocol.wire.TransactionLink;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -47,7 +50,7 @@ public final class TransactionAuditor {
      * What a search has found.
      *
      * @param partialTransactions oldest first
-     * @param uncheckedCustomers those who have left, and whose links could not all be read or evaluated
+     * @param uncheckedCustomers those who have left, and whose links could not all be read or evaluated, or whose quarantine is unconfirmed
      * @param erasedCustomers those who were erased since the start time, with their parts and links
      */
     public record Result(
@@ -62,6 +65,12 @@ public final class TransactionAuditor {
     private final Set<PartialTransaction> partialTransactions = ConcurrentHashMap.newKeySet();
     private final Set<Digest> uncheckedCustomers = new ConcurrentSkipListSet<>();
     private final Set<Digest> erasedCustomers = new ConcurrentSkipListSet<>();
+
+    /** Those whose state may precede {@link #startTime}, so that they can lack earlier parts. */
+    private final Set<Digest> rolledBackCustomers = ConcurrentHashMap.newKeySet();
+
+    /** For each customer abroad who has a part of a partial transaction, its link. */
+    private final Map<Digest, TransactionLink> partialLinksAbroad = new ConcurrentHashMap<>();
 
     /**
      * Covers the transactions that were decided after {@code startTime}, in microseconds. For any failure that is not
@@ -83,41 +92,62 @@ public final class TransactionAuditor {
         return request.hasTransactionAudit()
                 && (code == FailureCode.FAILURE_CODE_RECORDS_DAMAGED
                         || (code == FailureCode.FAILURE_CODE_MOVING
-                                && request.getTransactionAudit().hasListLinks()));
+                                && (request.getTransactionAudit().hasListLinks()
+                                        || request.getTransactionAudit().hasPartialLink())));
     }
 
     /**
      * Checks the residents, and the customers who may have left since the start time. Call it once.
      *
-     * @param quarantines it then quarantines the residents who have taken part in a partial transaction
+     * @param quarantines it then quarantines the customers who have taken part in a partial transaction
      * @param progressListener receives the number of customers in each page that has been checked
      */
     public CompletableFuture<Result> searchJurisdiction(boolean quarantines, IntConsumer progressListener) {
-        return checkCustomers(Digest.MIN, progressListener).thenCompose(done -> {
-            List<PartialTransaction> found = partialTransactions.stream()
-                    .sorted(Comparator.comparingLong(PartialTransaction::decisionTime))
-                    .toList();
-            List<Digest> marked = found.stream()
-                    .flatMap(each -> quarantines ? each.customers().stream() : Stream.empty())
-                    .distinct()
-                    .toList();
-            return runInBatches(
-                            marked,
-                            digest -> sendStep(
-                                    digest, TransactionAudit.newBuilder().setQuarantine(true)))
-                    .thenApply(committed ->
-                            new Result(found, List.copyOf(uncheckedCustomers), List.copyOf(erasedCustomers)));
+        long earliestTime = Math.max(0, startTime - Limits.MIN_LINK_LIFETIME_MICROS);
+        return checkCustomers(Digest.MIN, startTime, digest -> checkLinks(digest, startTime, 1), progressListener)
+                .thenCompose(done -> rolledBackCustomers.isEmpty() || earliestTime == startTime
+                        ? CompletableFuture.completedFuture(null)
+                        : checkCustomers(
+                                Digest.MIN,
+                                earliestTime,
+                                digest -> checkEarlierLinks(digest, earliestTime),
+                                progressListener))
+                .thenCompose(done -> {
+                    List<PartialTransaction> found = partialTransactions.stream()
+                            .sorted(Comparator.comparingLong(PartialTransaction::decisionTime))
+                            .toList();
+                    List<Digest> marked = found.stream()
+                            .flatMap(each -> quarantines ? each.customers().stream() : Stream.empty())
+                            .distinct()
+                            .toList();
+                    return runInBatches(marked, this::quarantineCustomer)
+                            .thenApply(committed ->
+                                    new Result(found, List.copyOf(uncheckedCustomers), List.copyOf(erasedCustomers)));
+                });
+    }
+
+    private CompletableFuture<Void> quarantineCustomer(Digest digest) {
+        TransactionAudit.Builder step = TransactionAudit.newBuilder().setQuarantine(true);
+        TransactionLink link = partialLinksAbroad.get(digest);
+        return sendStep(digest, link == null ? step : step.setPartialLink(link)).thenAccept(response -> {
+            if (link != null && (response.hasFailure() || response.getLinkPage().getIsIncomplete())) {
+                uncheckedCustomers.add(digest);
+            }
         });
     }
 
-    private CompletableFuture<Void> checkCustomers(Digest first, IntConsumer progressListener) {
+    private CompletableFuture<Void> checkCustomers(
+            Digest first,
+            long departedAfterTime,
+            Function<Digest, CompletableFuture<?>> checker,
+            IntConsumer progressListener) {
         Digest last = topology.getLastDigest(topology.partitionCount() - 1);
         ListCustomers command = ListCustomers.newBuilder()
                 .setLastDigestHigh(last.high())
                 .setLastDigestLow(last.low())
                 .setLimit(PAGE_CUSTOMER_COUNT)
                 .setOmitsIds(true)
-                .setDepartedAfterTime(startTime)
+                .setDepartedAfterTime(departedAfterTime)
                 .build();
         // No caller waits for a page, so its clock stands still.
         return new ListCollector(
@@ -130,13 +160,13 @@ public final class TransactionAuditor {
                                 page.entries().stream()
                                         .map(TransactionAuditor::getDigest)
                                         .toList(),
-                                digest -> checkLinks(digest, startTime, 1))
+                                checker)
                         .thenCompose(done -> {
                             progressListener.accept(page.entries().size());
                             Digest next = page.next();
                             return next == null
                                     ? CompletableFuture.completedFuture(null)
-                                    : checkCustomers(next, progressListener);
+                                    : checkCustomers(next, departedAfterTime, checker, progressListener);
                         }));
     }
 
@@ -168,17 +198,40 @@ public final class TransactionAuditor {
                     } else if (page.getIsErased()) {
                         erasedCustomers.add(digest);
                     }
-                    return awaitAll(page.getLinksList().stream().map(link -> checkLink(digest, link)))
+                    // A state with a later link has all earlier parts.
+                    if (page.getIsRolledBack() && afterTime == startTime && page.getLinksCount() == 0) {
+                        rolledBackCustomers.add(digest);
+                    }
+                    return awaitAll(page.getLinksList().stream()
+                                    .map(link -> checkLink(digest, link, page.getIsFromAbroad(), other -> true)))
                             .thenCompose(done -> page.getNextAfterTime() == 0
                                     ? CompletableFuture.completedFuture(null)
                                     : checkLinks(digest, page.getNextAfterTime(), 1));
                 });
     }
 
-    private CompletableFuture<Void> checkLink(Digest digest, TransactionLink link) {
+    /** Checks the parts of the {@link #rolledBackCustomers} in the links from {@code afterTime} to {@link #startTime}. */
+    private CompletableFuture<Void> checkEarlierLinks(Digest digest, long afterTime) {
+        return sendStep(digest, TransactionAudit.newBuilder().setListLinks(afterTime))
+                .thenCompose(response -> {
+                    LinkPage page = response.getLinkPage();
+                    return awaitAll(page.getLinksList().stream()
+                                    .filter(link -> link.getDecisionTime() <= startTime)
+                                    .map(link -> checkLink(
+                                            digest, link, page.getIsFromAbroad(), rolledBackCustomers::contains)))
+                            .thenCompose(done -> page.getNextAfterTime() == 0 || page.getNextAfterTime() >= startTime
+                                    ? CompletableFuture.completedFuture(null)
+                                    : checkEarlierLinks(digest, page.getNextAfterTime()));
+                });
+    }
+
+    private CompletableFuture<Void> checkLink(
+            Digest digest, TransactionLink link, boolean isAbroad, Predicate<Digest> mayLackPart) {
         List<Digest> counterparts = Digest.joinHalves(link.getCounterpartDigestsList());
         List<CompletableFuture<Boolean>> answers = counterparts.stream()
-                .map(other -> checkMissingPart(digest, other, link))
+                .map(other -> mayLackPart.test(other)
+                        ? checkMissingPart(digest, other, link)
+                        : CompletableFuture.completedFuture(false))
                 .toList();
         return awaitAll(answers.stream()).thenRun(() -> {
             List<Digest> missing = IntStream.range(0, answers.size())
@@ -187,6 +240,9 @@ public final class TransactionAuditor {
                     .sorted()
                     .toList();
             if (!missing.isEmpty()) {
+                if (isAbroad) {
+                    partialLinksAbroad.put(digest, link);
+                }
                 // The counterparts of a restore need not share a transaction with each other.
                 List<Digest> others = link.getIsRestore() ? missing : counterparts;
                 partialTransactions.add(new PartialTransaction(

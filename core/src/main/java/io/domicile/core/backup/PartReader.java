@@ -79,6 +79,26 @@ final class PartReader {
             }
             coveredTime = Math.max(coveredTime, period.endTime());
         }
+        if (query.getOnlyChanged()) {
+            addDroppedPart(customer);
+        }
+    }
+
+    /** Adds one unknown part if a restore has changed the presence of writes that the retention has dropped since. */
+    private void addDroppedPart(BackupCustomer.Builder customer) {
+        BackupChain oldest = chains.getFirst();
+        long droppedTime = Math.max(oldest.getTime(), oldest.getCleanedTime());
+        long droppedVersion = findVersion(oldest, droppedTime);
+        if (findAncestorVersion(restoresOfState, droppedVersion)
+                != findAncestorVersion(newestRestores, droppedVersion)) {
+            customer.addPartsBuilder().setIsUnknown(true).setDecisionTime(droppedTime);
+        }
+    }
+
+    private static long findAncestorVersion(@Nullable StoredRecord restores, long maxVersion) {
+        return restores == null
+                ? maxVersion
+                : UndoneWrites.findAncestorVersion(Slice.copyOf(restores.getValue()), maxVersion);
     }
 
     /** Returns the customer's version up to which it lists all parts or unknown periods. */

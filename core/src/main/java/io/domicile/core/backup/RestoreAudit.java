@@ -1,5 +1,6 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Quarantine;
@@ -78,7 +79,7 @@ public final class RestoreAudit {
                         if (transactions.size() < MAX_FINDING_COUNT
                                 && !isPeriodOfUnfinishedRestore(summary.getHeader(), part)
                                 && (!part.hasAfterTime() || part.getDecisionTime() > state.getTime())) {
-                            checkPart(part, transactions);
+                            checkPart(summary, part, transactions);
                         }
                     }
                 });
@@ -93,7 +94,7 @@ public final class RestoreAudit {
                         .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE);
     }
 
-    private void checkPart(BackupPart part, List<String> transactions) {
+    private void checkPart(BackupCustomer summary, BackupPart part, List<String> transactions) {
         if (part.getDecisionTime() > bounds.startTime && !part.getIsUnknown()) {
             // The command may have restored a counterpart before this transaction, which then keeps its part.
             transactions.add("the transaction of " + HybridTimes.formatTime(part.getDecisionTime())
@@ -104,11 +105,16 @@ public final class RestoreAudit {
         for (Digest counterpart : Digest.joinHalves(part.getCounterpartDigestsList())) {
             if (!restoredDigests.contains(counterpart)) {
                 BackupCustomer other = lister.readCounterpart(counterpart, part.getDecisionTime());
-                if (!hasPresence(other, part)) {
-                    names.add(
-                            other.getRecordsCount() > 0
-                                    ? other.getRecords(0).getValue().toStringUtf8()
-                                    : "the customer with digest " + counterpart);
+                if (!hasPresence(summary, other, part)) {
+                    names.add(describeCustomer(counterpart, other));
+                }
+            } else if (part.getDecisionTime() <= lister.time()) {
+                // An earlier restore or a recovery can have removed the part from only one of the two states.
+                BackupCustomer other = lister.readCounterpart(counterpart, part.getDecisionTime());
+                if (other.getPartsList().stream()
+                        .anyMatch(each -> each.getPresenceInState() != part.getPresenceInState())) {
+                    transactions.add(PartLister.describePart(part, List.of(describeCustomer(counterpart, other)))
+                            + ", which may be in only one of their states at that time, so use another time");
                 }
             }
         }
@@ -117,11 +123,25 @@ public final class RestoreAudit {
         }
     }
 
+    private static String describeCustomer(Digest digest, BackupCustomer customer) {
+        return customer.getRecordsCount() > 0
+                ? customer.getRecords(0).getValue().toStringUtf8()
+                : "the customer with digest " + digest;
+    }
+
+    /** The history of {@code other} is erased, so neither a restore nor a recovery may lie between the state of {@code summary} and its departure. */
+    private static boolean hasLeftWithPart(BackupCustomer summary, BackupCustomer other, BackupPart part) {
+        return other.getHeader().getPlacement().getMovesList().stream()
+                .filter(move -> move.getDepartureTime() >= part.getDecisionTime())
+                .allMatch(move -> Floors.getIncarnation(move.getDepartureVersion()) <= summary.getStateIncarnation()
+                        && (move.getDepartureTime() <= summary.getTime() || !summary.getPrecedesRestore()));
+    }
+
     /** Returns whether {@code other} is as the restore leaves {@code part}. One without a part has only read, unless the agent lags. */
-    private boolean hasPresence(BackupCustomer other, BackupPart part) {
+    private boolean hasPresence(BackupCustomer summary, BackupCustomer other, BackupPart part) {
         PartPresence expected = part.getPresenceInState();
         if (PartLister.findDepartureTime(other.getHeader()) >= part.getDecisionTime()) {
-            return expected == PartPresence.PART_PRESENCE_APPLIED;
+            return expected == PartPresence.PART_PRESENCE_APPLIED && hasLeftWithPart(summary, other, part);
         }
         return other.getMatch() != BackupMatch.BACKUP_MATCH_NONE
                 && (other.getPartsCount() > 0 || part.getDecisionTime() <= bounds.restorePoint)

@@ -1,5 +1,6 @@
 package io.domicile.core.customer;
 
+import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.RestoreHistory;
 import io.domicile.protocol.wire.RestoreHistory.Restore;
@@ -79,9 +80,43 @@ public final class UndoneWrites {
         return isUndone(encodedHistory, writeVersion, UndoneWrites::getMinRestoredVersion);
     }
 
+    /** Like {@link #isUndone} for a write that has a stored result, which also covers {@link #isLostInRestoredState}. */
+    public static boolean isResultUndone(Slice encodedHistory, long writeVersion) {
+        return isUndone(encodedHistory, writeVersion) || isLostInRestoredState(encodedHistory, writeVersion);
+    }
+
+    /** Returns whether a restore has returned to a state that follows a recovery which had lost the write of a stored result. */
+    public static boolean isLostInRestoredState(Slice encodedHistory, long writeVersion) {
+        long ancestorVersion = Long.MAX_VALUE;
+        for (Restore restore : decodeRestores(encodedHistory).reversed()) {
+            if (restore.getVersion() <= ancestorVersion) {
+                ancestorVersion = restore.getRestoredVersion();
+                if (restore.hasResultVersions()
+                        && Floors.getIncarnation(writeVersion) < Floors.getIncarnation(ancestorVersion)
+                        && restore.getResultVersions().getMaxVersionsList().stream()
+                                .noneMatch(version ->
+                                        version >= writeVersion && !Floors.spansRecovery(writeVersion, version))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Assumes that each export has all writes before its restore. */
     public static boolean isUndoneByBackup(Slice encodedHistory, long writeVersion) {
         return isUndone(encodedHistory, writeVersion, Restore::getRestoredVersion);
+    }
+
+    /** Returns the highest version up to {@code maxVersion} from which the state with {@code encodedHistory} descends. */
+    public static long findAncestorVersion(Slice encodedHistory, long maxVersion) {
+        long ancestorVersion = Long.MAX_VALUE;
+        for (Restore restore : decodeRestores(encodedHistory).reversed()) {
+            if (restore.getVersion() > maxVersion && restore.getVersion() <= ancestorVersion) {
+                ancestorVersion = restore.getRestoredVersion();
+            }
+        }
+        return Math.min(ancestorVersion, maxVersion);
     }
 
     private static long getMinRestoredVersion(Restore restore) {

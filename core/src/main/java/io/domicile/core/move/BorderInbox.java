@@ -274,6 +274,7 @@ public final class BorderInbox {
             return message.hasErasureNotice()
                     || message.hasOwnershipClaim()
                     || message.hasDuplicateNotice()
+                    || message.getLocate().hasPartialLink()
                     || message.getChunk().getData().getIndex() > 0;
         }
 

@@ -7,6 +7,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
+import io.domicile.core.transaction.AuditExecutor;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -22,6 +23,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionLink;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +36,7 @@ import java.util.random.RandomGenerator;
  * Finds a customer who lives abroad, by digest. It asks all other jurisdictions at once, so it needs only the one where
  * the customer resides. Only confirmed leaders answer, and a customer has one home, so the first that has it is right.
  */
-public final class Locator {
+public final class Locator implements AuditExecutor.ForeignLinks {
     private static final long TIMEOUT_MILLIS = 1_400;
 
     private static final class Query {
@@ -105,7 +107,29 @@ public final class Locator {
     }
 
     /** Answers with the links after {@code afterTime} of a customer who has left. One who is erased or lost has none. */
+    @Override
     public void fetchLinks(Digest digest, Placement placement, long afterTime, Consumer<Response.Builder> responder) {
+        startLinkQuery(
+                digest,
+                placement,
+                LocateQuery.newBuilder().setLinksAfterTime(afterTime).build(),
+                responder);
+    }
+
+    /** Has the present jurisdiction of a customer quarantine it for {@code link}. The page is incomplete unless that has confirmed it. */
+    @Override
+    public void quarantineAbroad(
+            Digest digest, Placement placement, TransactionLink link, Consumer<Response.Builder> responder) {
+        LocateQuery.Builder message = LocateQuery.newBuilder();
+        message.getPartialLinkBuilder()
+                .setNonce(link.getNonce())
+                .setDecisionTime(link.getDecisionTime())
+                .setIsRestore(link.getIsRestore());
+        startLinkQuery(digest, placement, message.build(), responder);
+    }
+
+    private void startLinkQuery(
+            Digest digest, Placement placement, LocateQuery message, Consumer<Response.Builder> responder) {
         Failure hint = Failure.newBuilder()
                 .setHintJurisdiction(placement.getHintJurisdiction())
                 .setHintEpoch(placement.getEpoch())
@@ -116,7 +140,7 @@ public final class Locator {
             }
             responder.accept(response);
         });
-        query.message.setLinksAfterTime(afterTime);
+        query.message.mergeFrom(message);
         startQuery(query);
     }
 
@@ -157,6 +181,8 @@ public final class Locator {
     void tryReads(BorderMessage message) {
         if (message.getLocate().hasLinksAfterTime()) {
             links.readAllStays(Border.getDigest(message), message.getLocate().getLinksAfterTime());
+        } else if (message.getLocate().hasPartialLink()) {
+            links.hasPart(Border.getDigest(message), message.getLocate().getPartialLink());
         }
     }
 
@@ -182,6 +208,17 @@ public final class Locator {
                 long activeMicros = customer.getHeader().getCommitTime()
                         - message.getLocate().getLinksAfterTime();
                 reply.setLinks(page.toBuilder().setIsIncomplete(activeMicros > Limits.MIN_LINK_LIFETIME_MICROS));
+            } else if (message.getLocate().hasPartialLink()
+                    && !customer.hasLostRecords()
+                    && links.hasPart(customer.getDigest(), message.getLocate().getPartialLink())) {
+                // The sender repeats its query until it has a reply.
+                reply.setLinks(LinkPage.getDefaultInstance());
+                customer.propose(AuditExecutor.createMark(customer), committed -> {
+                    if (committed) {
+                        border.sendReply(message, BorderMessage.newBuilder().setLocateReply(reply));
+                    }
+                });
+                return true;
             }
         } else if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_MOVING);
@@ -223,7 +260,8 @@ public final class Locator {
                 && query.expectedAttempt != 0
                 && query.expectedAttempt != reply.getArrivalAttempt()) {
             query.responder.accept(Response.newBuilder().setFailure(query.hint));
-        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT && query.message.hasLinksAfterTime()) {
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_RESIDENT
+                && (query.message.hasLinksAfterTime() || query.message.hasPartialLink())) {
             query.responder.accept(Response.newBuilder()
                     .setLinkPage(
                             reply.hasLinks()

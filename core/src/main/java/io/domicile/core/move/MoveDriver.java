@@ -22,7 +22,9 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.stream.ReadAhead;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.codec.HeaderView;
@@ -571,11 +573,18 @@ public final class MoveDriver {
                     stream,
                     customers.openExport(digest, resumePoints.getBase()).omitJournal(),
                     resumePoints,
-                    new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)));
+                    new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)),
+                    this::hasNoLinks);
             slots.addTransfer(progress.transfer);
         }
         long maxWindowBytes = slots.computeWindowShare(progress.transfer, settings.getMoveWindowBytes());
         return progress.transfer.advance(customer, move, maxWindowBytes, batch);
+    }
+
+    private boolean hasNoLinks(OwnedCustomer customer) {
+        return localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)
+                && !LinkReader.mayHaveLinkOfStay(
+                        customers.getStore(), customer.getDigest(), customer.getAppliedHeader());
     }
 
     private TransferSlots getSlots(String destination) {

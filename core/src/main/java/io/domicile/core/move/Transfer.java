@@ -20,6 +20,7 @@ import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class Transfer {
     private final Export export;
     private final ResumePoints resumePoints;
     private final ReadAhead readAhead;
+    private final Predicate<OwnedCustomer> hasNoLinks;
     private final StreamSender<MoveChunk> stream;
     private final FreezeTimer freezeTimer = new FreezeTimer();
 
@@ -84,7 +86,9 @@ final class Transfer {
             long streamId,
             Export export,
             ResumePoints resumePoints,
-            ReadAhead readAhead) {
+            ReadAhead readAhead,
+            Predicate<OwnedCustomer> hasNoLinks) {
+        this.hasNoLinks = hasNoLinks;
         this.settings = settings;
         this.clock = clock;
         this.counters = counters;
@@ -151,8 +155,11 @@ final class Transfer {
             return POLL_MILLIS;
         }
         if (stream.isDrained() && finalChunkRead) {
+            Move committed =
+                    move.toBuilder().setHasNoLinks(hasNoLinks.test(customer)).build();
             counters.count(Counter.MOVES_COMMITTED);
-            customer.propose(Moves.commit(customer.createChange(), customer.getPlacement(), move), Completion.IGNORE);
+            customer.propose(
+                    Moves.commit(customer.createChange(), customer.getPlacement(), committed), Completion.IGNORE);
             return MoveDriver.PROPOSED;
         }
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {

@@ -263,6 +263,7 @@ final class InventoryResponder {
                     .setInbound(move.getInbound())
                     .setReconciled(move.getIncarnation() > 0 || move.getGrantsClaim())
                     .setGrantsClaim(move.getGrantsClaim())
+                    .setUnlinkedDepartureTime(move.getHasNoLinks() ? move.getDepartureTime() : 0)
                     .setMayHaveBackup(hasBackupAgent && !move.getGrantsClaim() && Moves.mayAwaitDestinationBackup(move))
                     .setArrivalAttempt(move.getArrivalAttempt())
                     .setToRequester(move.getDestinationJurisdiction().equals(requester)));

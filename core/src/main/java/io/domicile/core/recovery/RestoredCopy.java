@@ -3,6 +3,7 @@ package io.domicile.core.recovery;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -52,7 +53,8 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
             Quarantine.addReason(resolved, QuarantineReason.QUARANTINE_REASON_AMBIGUOUS_ERASURE);
         }
         if (Quarantine.isDuplicate(resolved)
-                || (resolved.getArrivalAttempt() > knownAttempt && !provesDeparture())
+                || (resolved.getArrivalAttempt() > knownAttempt
+                        && (!provesDeparture() || mayPrecedeForeignTransaction()))
                 || precedesCommittedCopy()
                 || precedesForeignBackup()) {
             Quarantine.removeReason(resolved, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
@@ -92,6 +94,18 @@ record RestoredCopy(String jurisdiction, CustomerHeader header, List<ForeignReco
                         .mapToLong(record -> record.summary().getVersion())
                         .anyMatch(version -> version > header.getVersion()
                                 && Floors.getIncarnation(version) == Floors.getIncarnation(header.getVersion()));
+    }
+
+    /** Returns whether a later stay abroad may have had a transaction, whose only link is then at a customer whom no search visits. */
+    private boolean mayPrecedeForeignTransaction() {
+        return records.stream()
+                .filter(record -> record.summary().getVersion() > header.getVersion())
+                .flatMap(record -> record.listDepartures().stream())
+                .filter(move ->
+                        move.getState() == MoveState.MOVE_STATE_ERASING || move.getState() == MoveState.MOVE_STATE_DONE)
+                .filter(move -> !move.getGrantsClaim() && move.getAttempt() > header.getGeneration())
+                .anyMatch(move -> move.getUnlinkedDepartureTime() == 0
+                        || move.getUnlinkedDepartureTime() - header.getCommitTime() > Limits.MIN_LINK_LIFETIME_MICROS);
     }
 
     /** Returns whether the records precede a move to this jurisdiction whose source may still have the later stay in its backup. */

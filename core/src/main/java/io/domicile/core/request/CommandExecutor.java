@@ -100,7 +100,7 @@ public final class CommandExecutor {
                 responses);
         controls = new ControlExecutor(localShard, counters, store, incarnations);
         expirer = new RecordExpirer(store, counters);
-        audits = new AuditExecutor(store, incarnations, locator::fetchLinks);
+        audits = new AuditExecutor(store, incarnations, locator);
     }
 
     Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
@@ -235,7 +235,7 @@ public final class CommandExecutor {
                     responder,
                     request.getCallId(),
                     TimeExchange.answerRequest(customer.getPartition().getHybridClock(), request.toMessage()));
-        } else if (incarnations.isSearchPending() && awaitsSearch(request)) {
+        } else if (incarnations.isSearchPending() && awaitsSearch(customer, request)) {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(
                     responder,
@@ -289,13 +289,15 @@ public final class CommandExecutor {
         return true;
     }
 
-    /** Returns whether {@code request} could use half of a transaction, or remove a link or a quarantine. */
-    private static boolean awaitsSearch(RequestView request) {
+    /** Returns whether {@code request} could use half of a transaction, or remove a link, a quarantine or the mark of a rollback. */
+    private static boolean awaitsSearch(OwnedCustomer customer, RequestView request) {
+        boolean isRolledBack = LossMarks.needsAcceptance(customer.getPlacement());
         return !request.isForCatalog()
                 && switch (request.getCommandCase()) {
                     case TRANSACTION, SCAN, CREATE_CUSTOMER, PREPARE_RESTORE, RESTORE_RECORDS, RELEASE_CUSTOMER -> true;
-                    case START_MOVE -> !request.toMessage().getStartMove().getPurge();
-                    default -> false;
+                    case START_MOVE ->
+                        isRolledBack || !request.toMessage().getStartMove().getPurge();
+                    default -> isRolledBack && Requests.needsIntactRecords(request.toMessage());
                 };
     }
 
@@ -362,8 +364,9 @@ public final class CommandExecutor {
     }
 
     /** An intent can be stuck, so it does not delay the requests that need no records, such as an erasure or a locate. */
-    private static boolean awaitsAcceptance(OwnedCustomer customer, RequestView request) {
+    private boolean awaitsAcceptance(OwnedCustomer customer, RequestView request) {
         return LossMarks.needsAcceptance(customer.getPlacement())
+                && (request.isForCatalog() || !incarnations.isSearchPending())
                 && (!customer.isLockedForWrites()
                         || (Requests.needsIntactRecords(request.toMessage()) && !customer.hasLostRecords()));
     }
@@ -384,7 +387,10 @@ public final class CommandExecutor {
     private static boolean acceptsWhileAbsent(Request request, CustomerHeader header) {
         return request.hasCreateCustomer()
                 ? header.getSequence() == 0
-                : (Requests.isErase(request) || request.hasPrepareRestore() || request.hasListHolds())
+                : (Requests.isErase(request)
+                                || request.hasPrepareRestore()
+                                || request.hasListHolds()
+                                || request.hasRemoveHold())
                         && header.getPlacement().getLost();
     }
 

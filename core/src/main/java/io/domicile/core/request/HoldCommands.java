@@ -6,6 +6,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
+import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates the commands on legal holds. Their names are a record, and the placement has what they forbid. */
 public final class HoldCommands {
     /** Stands for the holds that the placement has, if a restore or a recovery has lost their names. */
-    public static final String RECOVERED_NAME = "recovered";
+    public static final String RECOVERED_NAME = Requests.RECOVERED_HOLD_NAME;
 
     private HoldCommands() {}
 
@@ -39,8 +40,7 @@ public final class HoldCommands {
         String action = isMove ? "a move" : command.getPurge() ? "a purge" : "an erasure";
         return Failures.create(
                 FailureCode.FAILURE_CODE_HOLD_ACTIVE,
-                "a legal hold forbids " + action + " of the customer; 'customer hold list' shows the holds"
-                        + (placement.getLost() ? ". The customer is lost, so restore it before you remove them" : ""));
+                "a legal hold forbids " + action + " of the customer; 'customer hold list' shows the holds");
     }
 
     static HoldList readHolds(OwnedCustomer customer) {
@@ -86,7 +86,9 @@ public final class HoldCommands {
         Placement.Builder placement = customer.getPlacement().toBuilder()
                 .setHasHolds(!holds.isEmpty())
                 .setBlocksMove(blocksMove(holds));
-        change.addMutations(encodeHolds(holds, change));
+        if (!placement.getLost()) {
+            change.addMutations(encodeHolds(holds, change));
+        }
         change.getHeaderBuilder().setPlacement(placement);
         if (undecided != null && undecided.getPurge() && placement.getHasHolds()) {
             Moves.abort(change, placement.setEpoch(placement.getEpoch() + 1).build(), undecided);

@@ -18,6 +18,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.transaction.LinkReader;
+import io.domicile.core.transaction.SalvagedLinks;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
@@ -162,6 +163,8 @@ final class RestoreCommand {
         }
         change.setClear(true)
                 .addAllMutations(results.listRecords())
+                .addAllMutations(SalvagedLinks.salvageLinks(
+                        store, customer.getDigest(), change.getHeader(), incarnations.getCurrent()))
                 .addMutations(LinkReader.createHorizon(
                         change.getHeader().getCommitTime(), change.getHeader().getWatermarkMillis()))
                 .addMutations(createIdRecord(part));
@@ -224,6 +227,9 @@ final class RestoreCommand {
                 boolean isForeign = Long.compareUnsigned(part.getExportVersion(), version) >= 0;
                 restore.setRestoredVersion(version - 1).setExportVersion(isForeign ? 0 : part.getExportVersion());
             }
+            if (part.hasResultVersions()) {
+                restore.setResultVersions(part.getResultVersions());
+            }
             List<Restore> earlierRestores = Slice.copyOf(part.getRestoreHistory())
                     .parseMessage(RestoreHistory.parser())
                     .getRestoresList();
@@ -236,7 +242,7 @@ final class RestoreCommand {
         for (StoredRecord result : part.getResultsList()) {
             StoredRecord present = reader.apply(result.getKey());
             ByteString value = StoredResults.markOwnVersion(result);
-            if (result.getVersion() < version && UndoneWrites.isUndone(earlierHistory, result.getVersion())) {
+            if (result.getVersion() < version && UndoneWrites.isResultUndone(earlierHistory, result.getVersion())) {
                 // Its version keeps it undone. It may also guard other parts, which are in effect.
                 if (present == null) {
                     change.addMutations(result.toBuilder().clearDeleted().setExpiresAtMillis(expiryMillis));
@@ -245,7 +251,7 @@ final class RestoreCommand {
             } else if (present == null
                     || !StoredResults.markOwnVersion(present).equals(value)
                     || (history != null
-                            && UndoneWrites.isUndone(Slice.copyOf(history.getValue()), present.getVersion()))) {
+                            && UndoneWrites.isResultUndone(Slice.copyOf(history.getValue()), present.getVersion()))) {
                 // The write takes effect with this restore, and is undone with it.
                 change.addMutations(StoredRecord.newBuilder()
                         .setKey(result.getKey())

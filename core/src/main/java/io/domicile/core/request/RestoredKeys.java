@@ -30,6 +30,9 @@ final class RestoredKeys {
         if (!hasOwnVersion) {
             return UndoneWrites.mayBeUndone(history, writeVersion - 1) ? Failures.createPossiblyUndone() : null;
         }
+        if (UndoneWrites.isLostInRestoredState(history, writeVersion)) {
+            return Failures.createUndone();
+        }
         boolean isUndone = UndoneWrites.isUndone(history, writeVersion);
         if (isUndone != UndoneWrites.isUndoneByBackup(history, writeVersion)) {
             // An export can have a later write without its version: a deletion, or one that the operator has entered.

@@ -2,6 +2,7 @@ package io.domicile.core.transaction;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.partition.LossMarks;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
@@ -21,17 +22,21 @@ import java.util.function.Consumer;
 
 /** Executes the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
 public final class AuditExecutor {
-    /** Reads the links of a customer who has left from its present jurisdiction. */
-    @FunctionalInterface
-    public interface LinkFetcher {
+    /** Reaches a customer who has left in its present jurisdiction. */
+    public interface ForeignLinks {
         void fetchLinks(Digest digest, Placement placement, long afterTime, Consumer<Response.Builder> responder);
+
+        void quarantineAbroad(
+                Digest digest, Placement placement, TransactionLink link, Consumer<Response.Builder> responder);
     }
 
     private final LinkReader links;
-    private final LinkFetcher fetcher;
+    private final Incarnations incarnations;
+    private final ForeignLinks foreignLinks;
 
-    public AuditExecutor(RecordStore store, Incarnations incarnations, LinkFetcher fetcher) {
-        this.fetcher = fetcher;
+    public AuditExecutor(RecordStore store, Incarnations incarnations, ForeignLinks foreignLinks) {
+        this.incarnations = incarnations;
+        this.foreignLinks = foreignLinks;
         links = new LinkReader(store, incarnations);
     }
 
@@ -59,18 +64,28 @@ public final class AuditExecutor {
                         createMark(customer),
                         ControlExecutor.createCompletion(Response.newBuilder().setLinkPage(page), responder));
                 return true;
+            } else if (step.hasPartialLink()
+                    && !placement.getHintJurisdiction().isEmpty()
+                    && incarnations.isSearchPending()) {
+                // Outside a recovery, an operator has no authority over a customer abroad.
+                foreignLinks.quarantineAbroad(customer.getDigest(), placement, step.getPartialLink(), responder);
+                return true;
             }
         } else if (hasRecovered && isResident) {
             page = links.readPage(
                     customer.getDigest(), Moves.getArrivalGeneration(generation, placement), step.getListLinks());
+            if (page != null && LossMarks.needsAcceptance(placement)) {
+                page = page.toBuilder().setIsRolledBack(true).build();
+            }
         } else if (hasRecovered && placement.getErased()) {
             page = LinkPage.newBuilder().setIsErased(true).build();
         } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
-            fetcher.fetchLinks(
-                    customer.getDigest(),
-                    placement,
-                    step.getListLinks(),
-                    response -> responder.accept(markLocalLinks(response, placement, generation)));
+            foreignLinks.fetchLinks(customer.getDigest(), placement, step.getListLinks(), response -> {
+                if (response.hasLinkPage()) {
+                    response.getLinkPageBuilder().setIsFromAbroad(true);
+                }
+                responder.accept(markLocalLinks(response, placement, generation));
+            });
             return true;
         }
         if (page == null) {
@@ -117,7 +132,7 @@ public final class AuditExecutor {
         return page.build();
     }
 
-    static Change.Builder createMark(OwnedCustomer customer) {
+    public static Change.Builder createMark(OwnedCustomer customer) {
         Placement marked = Quarantine.addReason(
                         customer.getPlacement().toBuilder(), QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION)
                 .build();

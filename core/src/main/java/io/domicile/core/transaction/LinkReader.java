@@ -1,5 +1,6 @@
 package io.domicile.core.transaction;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.runtime.Incarnations;
@@ -60,6 +61,24 @@ public final class LinkReader {
                 .setVersion(header.getVersion())
                 .setExpiresAtMillis(header.getWatermarkMillis() + Limits.LINK_RETENTION_MILLIS)
                 .build();
+    }
+
+    /** Returns whether the resident with {@code header} has a link of its present stay, or a horizon, which can hide one. */
+    public static boolean mayHaveLinkOfStay(RecordStore store, Digest digest, CustomerHeader header) {
+        boolean[] hasLink = {store.getRecord(digest, HORIZON_KEY.toByteString()) != null};
+        store.scanRecords(
+                digest,
+                HORIZON_KEY.toByteString(),
+                TransactionKeys.encodeLinkKey(Long.MAX_VALUE).toByteString(),
+                /* reverse= */ true,
+                newest -> {
+                    hasLink[0] |= Slice.copyOf(newest.getValue())
+                                    .parseMessage(TransactionLink.parser())
+                                    .getGeneration()
+                            >= Moves.getArrivalGeneration(header);
+                    return false;
+                });
+        return hasLink[0];
     }
 
     /** Returns the time up to which a restore or a seed has removed the customer's links, or 0. */

@@ -13,7 +13,7 @@ public final class TransactionKeys {
 
     static final ByteString DECISION_PREFIX = createPrefix('d');
 
-    /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps no link. Decision time 0 is the key of the link horizon. */
+    /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps only the {@link SalvagedLinks}. Decision time 0 is the key of the link horizon. */
     public static final ByteString LINK_PREFIX = createPrefix('g');
 
     private static final int PREFIX_BYTES = 2;

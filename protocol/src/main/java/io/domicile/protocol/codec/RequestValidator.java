@@ -161,6 +161,9 @@ public final class RequestValidator {
             return reportInvalid("counterpart_digests of a restore must have the halves of at most "
                     + Limits.MAX_RESTORE_COUNTERPARTS + " digests");
         }
+        if (restore.getResultVersions().getMaxVersionsCount() > Limits.MAX_INCARNATION + 1) {
+            return reportInvalid("result_versions of a restore must have at most one version per incarnation");
+        }
         long byteCount = restore.getResultsList().stream()
                 .mapToLong(result -> result.getKey().size() + result.getValue().size())
                 .sum();

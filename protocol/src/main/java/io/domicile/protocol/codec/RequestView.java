@@ -387,8 +387,9 @@ public final class RequestView {
                 || (hasScan() && !scan.getReadsDuplicate())
                 || hasRestoreRecords()
                 || commandNumber == Request.PUT_HOLD_FIELD_NUMBER
-                || commandNumber == Request.REMOVE_HOLD_FIELD_NUMBER
-                || ((!idempotencyKey.isEmpty() || commandNumber == Request.READ_CHANGES_FIELD_NUMBER)
+                || ((!idempotencyKey.isEmpty()
+                                || commandNumber == Request.REMOVE_HOLD_FIELD_NUMBER
+                                || commandNumber == Request.READ_CHANGES_FIELD_NUMBER)
                         && Requests.needsResidence(toMessage()));
     }
 

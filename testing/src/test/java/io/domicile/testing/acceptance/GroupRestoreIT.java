@@ -91,6 +91,13 @@ class GroupRestoreIT {
         assertThat(List.of("eu:payer", "eu:payee"))
                 .allSatisfy(id -> assertThat(steps.findBalance("eu", id)).contains(INITIAL_BALANCE));
         assertThat(steps.runCommand("customer hold list eu:payer")).contains("case-17");
+
+        assertThat(steps.tryCommand("backup restore eu:payer --yes --at=" + laterTime)
+                        .stderr())
+                .contains("with eu:payee");
+        steps.runCommand("backup restore eu:payer eu:payee --yes --at=" + laterTime);
+        assertThat(steps.findBalance("eu", "eu:payer")).contains(INITIAL_BALANCE - 100);
+        assertThat(steps.findBalance("eu", "eu:payee")).contains(INITIAL_BALANCE + 100);
     }
 
     private static long readVersion(String customerId) {

@@ -33,7 +33,7 @@ class LostHistoryIT {
         CLUSTER.refreshStatus();
         CLUSTER.runLocal("add-backup", "eu");
         steps = new RecoverySteps(CLUSTER, directory);
-        List.of("eu:held", "eu:purged").forEach(steps::openAccount);
+        List.of("eu:held", "eu:purged", "eu:kept-payer").forEach(steps::openAccount);
         steps.runCommand("put eu:purged passport " + SECRET);
         steps.copyDisks("eu");
 
@@ -43,6 +43,9 @@ class LostHistoryIT {
         steps.runCommand("customer purge eu:purged --yes --receipt=" + receipt);
         List.of("eu:forgotten-restored", "eu:forgotten-erased").forEach(steps::openAccount);
         steps.runCommand("put eu:forgotten-erased passport " + SECRET);
+        steps.openAccount("eu:forgotten-payee");
+        steps.sendTransfer("eu:kept-payer", "eu:forgotten-payee");
+        steps.sendPayment("eu:kept-payer").requireStatus(200);
         lostTime = steps.createRestorePoint();
 
         steps.installCopies("eu");
@@ -74,6 +77,18 @@ class LostHistoryIT {
 
         Optional<Long> balance = steps.findBalance("eu", "eu:forgotten-restored");
         assertThat(balance).as("the balance after %s", restore).contains(RecoverySteps.INITIAL_BALANCE);
+    }
+
+    @Test
+    void restoresLostCustomerAndCounterpartOnlyToTimeThatHasBothParts() throws IOException {
+        String command = "backup restore eu:kept-payer eu:forgotten-payee --yes --at=";
+
+        assertThat(steps.tryCommand(command + steps.createRestorePoint()).stderr())
+                .contains("use another time", "nothing was changed");
+
+        steps.runCommand(command + lostTime);
+        assertThat(steps.findBalance("eu", "eu:kept-payer")).contains(800L);
+        assertThat(steps.findBalance("eu", "eu:forgotten-payee")).contains(1_100L);
     }
 
     @Test

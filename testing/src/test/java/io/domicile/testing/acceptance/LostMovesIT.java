@@ -36,14 +36,16 @@ class LostMovesIT {
         CLUSTER.refreshStatus();
         CLUSTER.runLocal("add-backup", "eu");
         steps = new RecoverySteps(CLUSTER, directory);
-        List.of("eu:payer", "eu:payee", "eu:restored", "us:held").forEach(steps::openAccount);
+        List.of("eu:payer", "eu:payee", "eu:restored", "us:held", "us:released").forEach(steps::openAccount);
         steps.runCommand("put us:held contract " + SECRET);
         steps.runCommand("customer hold add us:held case-17");
+        steps.runCommand("customer hold add us:released case-18");
         steps.copyDisks("eu");
 
         steps.sendTransfer("eu:payer", "eu:payee");
         steps.createCurl("eu").moveCustomer("eu:payee", "us-1");
         steps.createCurl("us").moveCustomer("us:held", "eu-1");
+        steps.createCurl("us").moveCustomer("us:released", "eu-1");
         restoreDuringMove();
         lostTime = steps.createRestorePoint();
 
@@ -106,6 +108,24 @@ class LostMovesIT {
 
         String exported = steps.tryCommand(exportCommand).stdout();
         assertThat(exported).as("the export after %s", erasure).contains(SECRET);
+    }
+
+    @Test
+    void erasesLostCustomerAfterRemovalOfHold() {
+        assertThat(steps.tryCommand("customer erase us:released --region=eu-1").stderr())
+                .contains("hold_active");
+
+        steps.runCommand("customer hold remove us:released recovered --region=eu-1");
+
+        steps.runCommand("customer erase us:released --region=eu-1 --wait");
+    }
+
+    @Test
+    void quarantinesDepartedPartyOfPartialTransfer() {
+        assertThat(steps.createCurl("us")
+                        .sendRequest("GET", "eu:payee/records/balance")
+                        .body())
+                .contains("partial_transaction");
     }
 
     @Test

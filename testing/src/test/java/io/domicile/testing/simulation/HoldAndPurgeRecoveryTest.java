@@ -63,7 +63,6 @@ class HoldAndPurgeRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a resident's holds can be removed", withExceptions = KnownBugException.class)
     void erasesLostCustomerAfterRemovalOfHoldWithoutRestore() {
         FaultScript.run(script -> {
             loseArrivalUnderHold(script);
@@ -73,7 +72,7 @@ class HoldAndPurgeRecoveryTest {
             Response removal =
                     sendRequest(script, US, script.customer.createRequest().setRemoveHold(hold));
 
-            KnownBugException.checkPromise(() -> assertThat(removal).matches(Response::hasPlacement));
+            assertThat(removal).matches(Response::hasPlacement);
             ForgottenMoveRecoveryTest.checkErasureFinishes(script, US);
         });
     }

@@ -306,11 +306,11 @@ enum PlantedBug {
             Invariant.RESTORE),
     SERVICE_BEFORE_SEARCH(
             "core.request.CommandExecutor",
-            "incarnations.isSearchPending() && awaitsSearch(request)",
+            "incarnations.isSearchPending() && awaitsSearch(customer, request)",
             "false",
             Invariant.BALANCES),
     SEARCH_SKIPS_DEPARTED_PARTY(
-            "client.internal.TransactionAuditor", ".setDepartedAfterTime(startTime)", "", Invariant.BALANCES),
+            "client.internal.TransactionAuditor", ".setDepartedAfterTime(departedAfterTime)", "", Invariant.BALANCES),
     SEED_SERVES_PARTIAL_TRANSACTION(
             "core.backup.SeedAudit", "partsByDigest.containsKey(digest) ||", "", Invariant.BALANCES),
     RESTORE_IGNORES_COUNTERPART(

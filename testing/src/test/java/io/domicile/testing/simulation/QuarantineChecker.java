@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks that a quarantined customer is not served, does not move and keeps its records, and that no quarantine is needless. */
 final class QuarantineChecker {
@@ -129,6 +130,9 @@ final class QuarantineChecker {
 
     private void collectEvidence(Key key, CustomerHeader header) {
         getEvidence(key).observeLocalHeader(header);
+        IntStream.range(0, lossCounts.length)
+                .filter(other -> other != key.jurisdiction())
+                .forEach(other -> getEvidence(new Key(other, key.digest())).observeForeignHeader(header));
         for (Move move : header.getPlacement().getMovesList()) {
             int destination = Scenario.JURISDICTIONS.indexOf(move.getDestinationJurisdiction());
             if (!move.getInbound() && destination != key.jurisdiction()) {
@@ -156,7 +160,11 @@ final class QuarantineChecker {
                         && getEvidence(key)
                                 .justifiesQuarantine(
                                         header, Arrays.stream(lossCounts).sum() > 1);
-            case QUARANTINE_REASON_PARTIAL_TRANSACTION -> lossCounts[jurisdiction] > 0;
+            // The search of a jurisdiction in which the customer has lived quarantines it here too.
+            case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
+                lossCounts[jurisdiction] > 0
+                        || (Moves.getArrivalGeneration(header) > 0
+                                && Arrays.stream(lossCounts).sum() > 0);
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
         };

@@ -9,6 +9,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -93,6 +94,89 @@ class RestoreConsistencyTest {
                     .singleElement()
                     .asString()
                     .contains(backups.transfers.payee.digest().toString());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void namesCounterpartWhoHasLeftWithoutItsPart(boolean isLostByRecovery) {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            FaultScript script = backups.script;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            List<SimulatedDisk.Snapshot> copies = RegionRecoveryTest.takeSnapshots(script, EU);
+            transfers.pay(10, "");
+            long timeAfter = backups.waitForRestorePoint(EU);
+            if (isLostByRecovery) {
+                script.recoverJurisdiction(EU, RegionRecoveryTest.restoreSnapshots(script, EU, copies, true));
+            } else {
+                backups.restoreCustomer(transfers.payer, timeBefore);
+                backups.restoreCustomer(transfers.payee, timeBefore);
+            }
+            transfers.await(script.startUnrecordedCall(
+                    EU, TransferScript.createMove(transfers.payee, "us").build()));
+            script.runForMillis(10_000);
+            assertThat(transfers.findBalance(US, transfers.payee)).contains(0L);
+            backups.waitForRestorePoint(EU);
+
+            assertThat(auditRestore(backups, timeAfter, transfers.payer))
+                    .singleElement()
+                    .asString()
+                    .contains(transfers.payee.digest().toString());
+        });
+    }
+
+    @Test
+    void reportsPartThatRetentionHasDroppedAfterItsRestore() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            FaultScript script = backups.script;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            script.write(EU, "key", "replaces the part as the newest write");
+            passMinutes(backups, 40);
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreCustomer(transfers.payer, timeBefore);
+            backups.restoreCustomer(transfers.payee, timeBefore);
+            passMinutes(backups, 10);
+            long timeRestored = backups.getAgent(EU).createReport().getRestorePoint();
+
+            passMinutes(backups, 30);
+
+            assertThat(auditRestore(backups, timeAfter, transfers.payee))
+                    .singleElement()
+                    .asString()
+                    .contains("does not name");
+            assertThat(auditRestore(backups, timeRestored, transfers.payee)).isEmpty();
+        });
+    }
+
+    /** Each step is shorter than the feed's retention, so the backup gets no gap. */
+    private static void passMinutes(BackupScript backups, int minuteCount) {
+        for (int minute = 0; minute < minuteCount; minute += 10) {
+            TransactionSearchTest.skipTime(backups.script, Duration.ofMinutes(10));
+            backups.waitForRestorePoint(EU);
+        }
+    }
+
+    @Test
+    void reportsTimeBetweenRestoresOfTwoParties() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreCustomer(transfers.payer, timeBefore);
+            long timeBetween = backups.waitForRestorePoint(EU);
+            backups.restoreCustomer(transfers.payee, timeBefore);
+            backups.waitForRestorePoint(EU);
+
+            assertThat(auditRestore(backups, timeBetween, transfers.payer, transfers.payee))
+                    .singleElement()
+                    .asString()
+                    .contains("with " + transfers.payer.id(), "use another time");
+            assertThat(auditRestore(backups, timeAfter, transfers.payer, transfers.payee))
+                    .isEmpty();
         });
     }
 

@@ -17,6 +17,7 @@ import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,7 +30,6 @@ class SearchCoverageTest {
     private static final int PAYER_HOME = 1;
 
     @Test
-    @ExpectedToFail(value = "A search quarantines only residents", withExceptions = KnownBugException.class)
     void servesNoPartAbroadWhoseCounterpartIsLost() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
@@ -45,29 +45,31 @@ class SearchCoverageTest {
                             .getLast()
                             .partialTransactions())
                     .hasSize(1);
-            checkRefusedOrEqual(transfers.findBalance(US, transfers.payee), 0);
+            assertThat(transfers.findBalance(US, transfers.payee)).isEmpty();
         });
     }
 
     @Test
     @ExpectedToFail(value = "An erasure removes the only link", withExceptions = KnownBugException.class)
     void findsLostPartWhoseCounterpartWasErased() {
-        checkLostDebit(transfers -> transfers.script.waitForMove(
+        Optional<Long> balance = findBalanceAfterLostDebit(transfers -> transfers.script.waitForMove(
                 RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING));
+
+        KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(85L)));
     }
 
     @Test
-    @ExpectedToFail(value = "A restore removes the only link", withExceptions = KnownBugException.class)
     void findsLostPartWhoseCounterpartWasRestored() {
-        checkLostDebit(transfers -> {
+        Optional<Long> balance = findBalanceAfterLostDebit(transfers -> {
             DamageRepairTest.markDamagedEverywhere(transfers.script);
             restorePayee(transfers, 15);
         });
+
+        assertThat(balance).isIn(Optional.empty(), Optional.of(85L));
     }
 
     /** Only {@code eu-1} has the transfer, and its copy of the payee is damaged. */
     @Test
-    @ExpectedToFail(value = "The search starts by the age of the newest disk", withExceptions = KnownBugException.class)
     void findsPartThatDamageHasRolledBackBeforeStartOfSearch() {
         TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
             FaultScript script = transfers.script;
@@ -92,11 +94,11 @@ class SearchCoverageTest {
 
             script.recoverJurisdiction(EU, endLoss);
 
-            checkRefusedOrEqual(transfers.findTotal(EU), TransferScript.INITIAL_BALANCE);
+            assertThat(transfers.findTotal(EU)).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
         });
     }
 
-    /** The edit makes a restore store no link horizon, like that of release 0.4.0. */
+    /** The edits make a restore store neither links nor a link horizon, like that of release 0.4.0. */
     @Test
     @ExpectedToFail(
             value = "A restore by release 0.4.0 removes links without a trace",
@@ -106,8 +108,10 @@ class SearchCoverageTest {
                 "core.request.RestoreCommand",
                 "LinkReader.createHorizon(change.getHeader().getCommitTime(),",
                 "LinkReader.createHorizon(0,");
+        PlantedBug.Edit linkEdit =
+                new PlantedBug.Edit("core.transaction.SalvagedLinks", "return salvaged.links;", "return List.of();");
 
-        MutatedProduct.loadTestMethod(getClass(), "searchAfterRestore", workDirectory, edit)
+        MutatedProduct.loadTestMethod(getClass(), "searchAfterRestore", workDirectory, edit, linkEdit)
                 .call();
     }
 
@@ -125,7 +129,8 @@ class SearchCoverageTest {
     }
 
     /** The survivor has the payee's credit, and the effect of {@code payeeAction}, but not the payer's debit. */
-    private static void checkLostDebit(Consumer<TransferScript> payeeAction) {
+    private static Optional<Long> findBalanceAfterLostDebit(Consumer<TransferScript> payeeAction) {
+        List<Optional<Long>> balances = new ArrayList<>();
         runWithTwoHomes(transfers -> {
             cutSurvivorFrom(transfers.script, PAYER_HOME);
             assertThat(transfers.pay(10, "").failure()).isNull();
@@ -134,18 +139,14 @@ class SearchCoverageTest {
 
             recoverFromSurvivor(transfers.script);
 
-            checkRefusedOrEqual(transfers.findBalance(EU, transfers.payer), 85);
+            balances.add(transfers.findBalance(EU, transfers.payer));
         });
+        return balances.getLast();
     }
 
     private static void restorePayee(TransferScript transfers, long balance) {
         Request restore =
                 PartialTransactionTest.createRestore(transfers.payee, balance).build();
         assertThat(ExpirySteps.sendRequest(transfers.script, restore)).matches(Response::hasPlacement);
-    }
-
-    private static void checkRefusedOrEqual(Optional<Long> servedAmount, long expectedAmount) {
-        KnownBugException.checkPromise(
-                () -> assertThat(servedAmount).isIn(Optional.empty(), Optional.of(expectedAmount)));
     }
 }

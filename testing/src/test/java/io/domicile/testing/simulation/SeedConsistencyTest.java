@@ -151,8 +151,7 @@ class SeedConsistencyTest {
 
             backups.restoreJurisdiction(EU, time);
 
-            assertThat(backups.transfers.findBalance(US, backups.transfers.payee))
-                    .contains(10L);
+            TransactionSearchTest.checkPayeeIsQuarantinedAbroad(backups.transfers);
             assertThat(backups.transfers.findBalance(EU, backups.transfers.payer))
                     .isEmpty();
         });

@@ -1,7 +1,6 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static io.domicile.testing.simulation.RegionRecoveryTest.restoreSnapshots;
@@ -14,16 +13,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.client.internal.TransactionAuditor;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search that ends a recovery: its durable mark, its start time, and the parts that it must find abroad. */
 class TransactionSearchTest {
@@ -134,7 +134,7 @@ class TransactionSearchTest {
 
             assertThat(script.cluster.getRecoveryOperator(EU).listQuarantined(QUARANTINE_REASON_PARTIAL_TRANSACTION))
                     .containsExactly(transfers.payer.digest().toString());
-            assertThat(transfers.findBalance(US, transfers.payee)).contains(10L);
+            checkPayeeIsQuarantinedAbroad(transfers);
         });
     }
 
@@ -155,9 +155,6 @@ class TransactionSearchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The only surviving link is in another jurisdiction",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferFromCopyOfEarlierStay() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
@@ -170,7 +167,7 @@ class TransactionSearchTest {
             script.recoverJurisdiction(US, restoreSnapshots(script, US, copies, true));
 
             Optional<Long> total = transfers.findTotal(US);
-            checkPromise(() -> assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+            assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
         });
     }
 
@@ -260,7 +257,7 @@ class TransactionSearchTest {
             assertThat(getLastResult(script).partialTransactions()).hasSize(1);
             finishSearch(script, foreignOperator);
             endForeignLoss.run();
-            assertThat(transfers.findBalance(US, transfers.payee)).contains(10L);
+            checkPayeeIsQuarantinedAbroad(transfers);
         });
     }
 
@@ -277,6 +274,19 @@ class TransactionSearchTest {
                     .allMatch(status -> Math.max(status.getCaughtUpMillis(), status.getNewestWriteMillis())
                             > script.getNode(EU, 0).machine.clock.getTrueMillis() - 60_000);
         });
+    }
+
+    /** The payee is refused until the operator of its present jurisdiction releases it, with its credit. */
+    static void checkPayeeIsQuarantinedAbroad(TransferScript transfers) {
+        assertThat(transfers.findBalance(US, transfers.payee)).isEmpty();
+        Request release = transfers
+                .payee
+                .createRequest()
+                .setReleaseCustomer(Empty.getDefaultInstance())
+                .build();
+        assertThat(transfers.await(transfers.script.startUnrecordedCall(US, release)))
+                .matches(Response::hasPlacement);
+        assertThat(transfers.findBalance(US, transfers.payee)).contains(10L);
     }
 
     private static RecoveryOperator recoverHalfTransferWithoutSearch(TransferScript transfers) {

@@ -1,6 +1,7 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
@@ -25,6 +26,13 @@ final class UnprovenCopyEvidence {
     /** The committed moves whose customer was written after that copy. */
     private final Set<Integer> rewrittenAttempts = new HashSet<>();
 
+    /** The first header of each stay here, by its arrival generation. */
+    private final Map<Integer, CustomerHeader> firstHeaders = new HashMap<>();
+
+    /** The committed moves from other jurisdictions, by attempt. */
+    private final Map<Integer, Move> foreignDepartures = new HashMap<>();
+
+    private long maxForeignVersion;
     private int lastArrivalAttempt;
     private int lastPurgeAttempt;
     private boolean wasDuplicate;
@@ -40,6 +48,28 @@ final class UnprovenCopyEvidence {
             preparedVersions.putIfAbsent(header.getGeneration(), header.getVersion());
         }
         wasDuplicate |= Quarantine.isDuplicate(header.getPlacement());
+        firstHeaders.putIfAbsent(Moves.getArrivalGeneration(header), header);
+    }
+
+    void observeForeignHeader(CustomerHeader header) {
+        maxForeignVersion = Math.max(maxForeignVersion, header.getVersion());
+        header.getPlacement().getMovesList().stream()
+                .filter(move -> Moves.isCommitted(move) && !move.getPurge())
+                .forEach(move -> foreignDepartures.merge(
+                        move.getAttempt(), move, (first, next) -> first.getHasNoLinks() ? next : first));
+    }
+
+    /** Returns whether the records are of an earlier stay, and a later one abroad is not known to have had no transaction. */
+    private boolean mayPrecedeForeignTransaction(CustomerHeader header) {
+        int generation = Moves.getArrivalGeneration(header);
+        CustomerHeader first = firstHeaders.get(generation);
+        return generation < lastArrivalAttempt
+                && first.getVersion() < maxForeignVersion
+                && foreignDepartures.values().stream()
+                        .anyMatch(move -> move.getAttempt() > generation
+                                && (!move.getHasNoLinks()
+                                        || move.getDepartureTime() - first.getCommitTime()
+                                                > Limits.MIN_LINK_LIFETIME_MICROS));
     }
 
     /** {@code move} is the record of a move to this jurisdiction in {@code sourceHeader}. */
@@ -66,6 +96,7 @@ final class UnprovenCopyEvidence {
     /** After one loss, the intact jurisdictions prove that the records of an earlier stay are those of the same customer. */
     boolean justifiesQuarantine(CustomerHeader header, boolean followsSeveralLosses) {
         return hasLoggedErasure
+                || mayPrecedeForeignTransaction(header)
                 || rewrittenAttempts.contains(header.getGeneration())
                 || header.getGeneration() < Math.max(lastPurgeAttempt, lastBackedUpAttempt)
                 || (followsSeveralLosses && (wasDuplicate || Moves.getArrivalGeneration(header) < lastArrivalAttempt));
