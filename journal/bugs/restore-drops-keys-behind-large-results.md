@@ -6,11 +6,13 @@
 
 **Cause.** A restore keeps 8 MiB of results, and evicted the oldest however small they were.
 
-**Fix.** `SalvagedResults` first replaces the largest responses with `outcome_unknown`, and keeps their keys. Its scan charges an eighth of a large result.
+**Fix.** `SalvagedResults` first replaces the largest responses with `outcome_unknown`, then the oldest, and keeps their keys. Its scan charges an eighth of a large result.
+The restore also adds the keys of its file, without a limit.
 
-**Cost.** The first part can scan 256 MiB instead of 32. More than 8 MiB of small results are still dropped, after a confirmation.
+**Cost.** The first part can scan 256 MiB instead of 32.
 
-**Open.** A key that only the home replica cannot read is dropped too, after a confirmation. Salvaging it needs a new message between replicas, which was not attempted.
-`DamageRepairTest.restoreKeepsKeyThatOnlyTheOtherReplicasCanRead` is expected to fail.
+**Open.** Beyond 8 MiB of keys, the oldest that the file lacks are still dropped, after a confirmation. Shrinking the results only moved that bound. The first part must remove the damaged
+records and store the keys in one change: keys that later changes add would be in a leader's memory only, and a takeover would lose them unreported. A fix needs a staged import
+through the log, which was not built. `DamageRepairTest.restoreKeepsOldestOfManyKeys` is expected to fail.
 
-**Test.** `DamageRepairTest.restoreKeepsKeysWhoseResultsDoNotFit`, which replaces a test that expected the second execution.
+**Tests.** `DamageRepairTest.restoreKeepsKeysOfOldestSmallResults`, and `restoreKeepsKeysWhoseResultsDoNotFit`, which replaces a test that expected the second execution.

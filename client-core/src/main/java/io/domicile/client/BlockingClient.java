@@ -217,12 +217,12 @@ public final class BlockingClient {
         return awaitResult(() -> client.retireDisk(nodeId, diskId));
     }
 
-    ExportPage readExportPage(String customerId, Scan scan) {
-        return awaitResult(() -> client.readExportPage(customerId, scan));
+    ExportPage readExportPage(String customerId, Scan scan, RequestOptions options) {
+        return awaitResult(() -> client.readExportPage(customerId, scan, options));
     }
 
-    ScanPage scanDespiteGap(String customerId, ScanQuery query, RequestOptions options) {
-        return awaitResult(() -> client.scanDespiteGap(customerId, query, options));
+    void importKeys(String customerId, List<String> idempotencyKeys) {
+        awaitResult(() -> client.importKeys(customerId, idempotencyKeys));
     }
 
     private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {

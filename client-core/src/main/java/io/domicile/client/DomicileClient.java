@@ -6,13 +6,13 @@ import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ForcedRebuild;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveReference;
 import io.domicile.protocol.wire.PrepareRestore;
@@ -272,7 +272,7 @@ public final class DomicileClient implements AutoCloseable {
         ListenerCall call = ListenerCall.acquireCall();
 
         try {
-            call.prepareRequest(encoder.encodeScan(customerId, query, options, false, call), null);
+            call.prepareRequest(encoder.encodeScan(customerId, query, options, call), null);
         } catch (DomicileException e) {
             listener.handleError(e);
             return;
@@ -576,15 +576,18 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getTransaction());
     }
 
-    CompletableFuture<ScanPage> scanDespiteGap(String customerId, ScanQuery query, RequestOptions options) {
+    CompletableFuture<Placement> importKeys(String customerId, List<String> idempotencyKeys) {
+        ImportKeys command =
+                ImportKeys.newBuilder().addAllIdempotencyKeys(idempotencyKeys).build();
         return sender.sendRequest(
-                () -> encoder.encodeScan(customerId, query, options, true, ProtoWriter::new),
-                (response, trace) -> decoder.decodeScan(query, response, trace));
+                () -> encoder.encodeCommand(
+                        customerId, Request.newBuilder().setImportKeys(command), RequestOptions.DEFAULT),
+                decoder::decodePlacement);
     }
 
-    CompletableFuture<ExportPage> readExportPage(String customerId, Scan scan) {
+    CompletableFuture<ExportPage> readExportPage(String customerId, Scan scan, RequestOptions options) {
         return sender.sendRequest(
-                () -> encoder.encodeCommand(customerId, Request.newBuilder().setScan(scan), RequestOptions.DEFAULT),
+                () -> encoder.encodeCommand(customerId, Request.newBuilder().setScan(scan), options),
                 (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 

@@ -51,15 +51,20 @@ public final class OperatorCalls {
         return client.transactOnCatalog(transaction);
     }
 
-    /** Also reads a customer whom a recovery has left with later writes and without earlier ones. Role app suffices. */
-    public static ScanPage scanDespiteGap(
-            BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
-        return client.scanDespiteGap(customerId, query, options);
+    /** Makes each of {@code idempotencyKeys} that the customer lacks answer with {@code outcome_unknown}. Role app suffices. */
+    public static void importKeys(BlockingClient client, String customerId, List<String> idempotencyKeys) {
+        client.importKeys(customerId, idempotencyKeys);
     }
 
     /** Sends a {@code scan} that has an {@code export_cursor}. Role app suffices. */
     public static ExportPage readExportPage(BlockingClient client, String customerId, Scan scan) {
-        return client.readExportPage(customerId, scan);
+        return readExportPage(client, customerId, scan, RequestOptions.DEFAULT);
+    }
+
+    /** With {@link RequestOptions#maxReadBytes}, it fails as {@code too_large} unless the page is the last. Release 0.4.0 returns the page. */
+    public static ExportPage readExportPage(
+            BlockingClient client, String customerId, Scan scan, RequestOptions options) {
+        return client.readExportPage(customerId, scan, options);
     }
 
     public static CompletableFuture<ScanResult> scanCatalog(DomicileClient client, Scan scan) {

@@ -119,8 +119,7 @@ final class RequestEncoder {
         return new TransactionParts(requests, digester.get(), restrictsHints);
     }
 
-    Slice encodeScan(
-            String customerId, ScanQuery query, RequestOptions options, boolean allowsGap, WriterSource writers) {
+    Slice encodeScan(String customerId, ScanQuery query, RequestOptions options, WriterSource writers) {
         ProtoWriter writer = beginRequest(
                 customerId, options, query.prefix().size() + query.afterKey().size(), writers);
         int scanOffset = writer.beginMessage(Request.SCAN_FIELD_NUMBER);
@@ -129,7 +128,6 @@ final class RequestEncoder {
         writer.writeBool(Scan.REVERSE_FIELD_NUMBER, query.reverse());
         writer.writeBool(Scan.KEYS_ONLY_FIELD_NUMBER, query.keysOnly());
         writer.writeBytes(Scan.AFTER_KEY_FIELD_NUMBER, query.afterKey().toByteString());
-        writer.writeBool(Scan.ALLOWS_GAP_FIELD_NUMBER, allowsGap);
         writer.endMessage(scanOffset);
         return writer.getSlice();
     }
@@ -180,7 +178,9 @@ final class RequestEncoder {
                 .setCustomerId(customerId)
                 .setPreviousEpoch(options.previousEpoch())
                 .setHasMore(options.hasMore())
-                .setAcceptsLostKeys(options.acceptsLostKeys());
+                .setAcceptsLostKeys(options.acceptsLostKeys())
+                .setExportDigest(options.exportDigest())
+                .addAllIdempotencyKeys(options.idempotencyKeys());
         options.exportVersion().ifPresent(restore::setExportVersion);
         for (Operation put : puts) {
             ProtoWriter writer = new ProtoWriter(put.getEncodedBytes());

@@ -76,7 +76,7 @@ class RequestEncoderTest {
                     .setAfterKey(query.afterKey().toByteString());
             RequestOptions options = drawOptions();
 
-            assertThat(encoder.encodeScan(CUSTOMER_ID, query, options, false, ProtoWriter::new)
+            assertThat(encoder.encodeScan(CUSTOMER_ID, query, options, ProtoWriter::new)
                             .toByteArray())
                     .isEqualTo(createRequest(options).setScan(expected).build().toByteArray());
         }

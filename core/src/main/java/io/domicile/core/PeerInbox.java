@@ -146,6 +146,7 @@ final class PeerInbox {
                 readIndexes.receiveQuery(partition.getGroup(body.getHome()), from, body.getReadIndexQuery());
             case READ_INDEX_REPLY -> readIndexes.receiveReply(body.getHome(), body.getReadIndexReply());
             case RELAYED_REQUEST -> requests.receiveRelayedRequest(from, body.getRelayedRequest());
+            case SALVAGE_REQUEST, SALVAGE_REPLY -> requests.receiveSalvageMessage(partition, from, body);
             case RELAYED_RESPONSE -> requests.receiveRelayedResponse(body.getRelayedResponse());
             case RELAYED_BORDER_MESSAGE -> borderInbox.receive(body.getRelayedBorderMessage());
             default -> partition.getGroups().get(body.getHome()).receiveMessage(sender, body);

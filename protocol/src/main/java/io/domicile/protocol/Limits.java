@@ -43,6 +43,9 @@ public final class Limits {
     /** The counterparts in one link of a restore. */
     public static final int MAX_RESTORE_COUNTERPARTS = 64;
 
+    /** The idempotency keys of one {@code import_keys} request. */
+    public static final int MAX_IMPORTED_KEYS = 500;
+
     public static final int MAX_SCAN_RECORDS = 10_000;
 
     /** A scan page ends with the record that reaches this size. */

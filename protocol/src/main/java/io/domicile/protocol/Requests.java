@@ -44,6 +44,7 @@ public final class Requests {
                     RESTORE_RECORDS,
                     RELEASE_CUSTOMER,
                     PREPARE_RESTORE,
+                    IMPORT_KEYS,
                     PUT_HOLD,
                     REMOVE_HOLD -> true;
             default -> false;
@@ -80,6 +81,7 @@ public final class Requests {
         return request.hasTransaction()
                 || (request.hasScan() && !request.getScan().getReadsDuplicate())
                 || request.hasRestoreRecords()
+                || request.hasImportKeys()
                 || (editsHolds(request) && !request.getRemoveHold().getName().equals(RECOVERED_HOLD_NAME))
                 || !request.getReadChanges()
                         .getWindow()
@@ -112,7 +114,7 @@ public final class Requests {
                 Permission.LOCATE;
             case SCAN -> Permission.READ_DATA;
             case TRANSACTION -> isWrite ? Permission.ACCESS_DATA : Permission.READ_DATA;
-            case CREATE_CUSTOMER, TRANSACTION_CONTROL -> Permission.ACCESS_DATA;
+            case CREATE_CUSTOMER, TRANSACTION_CONTROL, IMPORT_KEYS -> Permission.ACCESS_DATA;
             case REHOME -> Permission.REHOME;
             case PREPARE_RESTORE, RESTORE_RECORDS -> Permission.RESTORE_DATA;
             case LIST_CUSTOMERS -> Permission.LIST_DIGESTS;

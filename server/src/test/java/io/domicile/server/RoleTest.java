@@ -67,6 +67,7 @@ class RoleTest extends ClusterFixture {
             entry("scan", "reader"),
             entry("create_customer", "app"),
             entry("transaction_control", "app"),
+            entry("import_keys", "app"),
             entry("rehome", "app or operator"),
             entry("list_customers", "feed or operator"),
             entry("read_changes", "feed"),

@@ -6,7 +6,9 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.HybridTimeConverter;
 import io.domicile.cli.console.Problems;
+import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
@@ -89,7 +91,7 @@ public final class BackupExporter {
                             ? router.listSelectedJurisdictions().getFirst()
                             : Router.getIssuer(customerId),
                     customerId,
-                    client -> Map.entry(client.getJurisdiction(), reader.readCustomer(client, customerId)));
+                    client -> Map.entry(client.getJurisdiction(), readState(reader, client, customerId)));
         } catch (CommandException | DomicileException e) {
             ProblemJson problem = Problems.create(e);
             throw new CommandException(
@@ -102,13 +104,29 @@ public final class BackupExporter {
                 .regions()
                 .get(placement.getHome())
                 .name();
-        CustomerWriter writer =
-                new CustomerWriter(output, customerId, new CustomerWriter.Home(home, placement.getPinned()));
+        CustomerWriter writer = new CustomerWriter(
+                output,
+                customerId,
+                router.getClient(found.getKey()).computeDigest(customerId),
+                new CustomerWriter.Home(home, placement.getPinned()));
         writer.writeCustomer(_ -> {
             for (Iterator<StoredRecord> records = found.getValue().records(); records.hasNext(); ) {
                 writer.writeRecord(records.next());
             }
         });
         return writer.getRecordCount();
+    }
+
+    /** Like {@code export}, it omits the idempotency keys while a rollback to release 0.4.0 is possible. */
+    private static BackupReader.State readState(BackupReader reader, DomicileClient client, String customerId) {
+        int activeLevel = client.getTopology()
+                .findJurisdiction(client.getJurisdiction())
+                .orElseThrow()
+                .features()
+                .active()
+                .level();
+        return activeLevel >= FeatureSet.RELEASE_0_5_LEVEL
+                ? reader.readAllRecords(client, customerId)
+                : reader.readCustomer(client, customerId);
     }
 }

@@ -88,6 +88,11 @@ class BackupReader implements AutoCloseable {
         return readState(client, customerId, /* includesSystemRecords= */ false);
     }
 
+    /** Like {@link #readCustomer}, but the system records follow the others. */
+    State readAllRecords(DomicileClient client, String customerId) {
+        return readState(client, customerId, /* includesSystemRecords= */ true);
+    }
+
     /** Returns the audit of a restore of the customers with {@code digests}, in the jurisdiction of {@code client}. */
     RestoreAudit createAudit(DomicileClient client, Set<Digest> digests) {
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));

@@ -8,9 +8,12 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -101,6 +104,13 @@ class BatchWriter {
         // A move refuses the pin but not the records, and a rejected line must write no record.
         if (batch.target().pinned()) {
             client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
+        }
+        List<String> keys = batch.idempotencyKeys();
+        for (int offset = 0; offset < keys.size(); offset += Limits.MAX_IMPORTED_KEYS) {
+            OperatorCalls.importKeys(
+                    client.asBlocking(),
+                    customerId,
+                    keys.subList(offset, Math.min(keys.size(), offset + Limits.MAX_IMPORTED_KEYS)));
         }
         if (!batch.operations().isEmpty()) {
             ConditionalPuts.writeRecords(

@@ -17,9 +17,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +42,8 @@ public final class CustomerRestorer {
     private final Consumer<String> confirmer;
     private final List<Operation> pendingPuts = new ArrayList<>();
     private final LongSummaryStatistics versions = new LongSummaryStatistics();
+    private final List<String> pendingKeys = new ArrayList<>();
+    private final Set<String> digests = new HashSet<>();
     private long pendingBytes;
     private long recordCount;
     private boolean hasLine;
@@ -112,6 +116,13 @@ public final class CustomerRestorer {
     private void addBatch(ImportWindow.Batch batch) {
         hasLine = true;
         versions.combine(batch.versions());
+        digests.addAll(batch.digests());
+        for (String key : batch.idempotencyKeys()) {
+            if (pendingKeys.size() == Limits.MAX_IMPORTED_KEYS) {
+                sendPart(/* hasMore= */ true);
+            }
+            pendingKeys.add(key);
+        }
         for (Operation put : batch.operations()) {
             if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS
                     || pendingBytes + put.getEncodedBytes() > Limits.MAX_TRANSACTION_BYTES) {
@@ -124,19 +135,24 @@ public final class CustomerRestorer {
     }
 
     private void sendPart(boolean hasMore) {
-        OptionalLong exportVersion = OptionalLong.of(versions.getMin() > 0 ? Math.max(0, versions.getMax()) : 0);
         try {
-            epoch = sender.sendPart(
-                    pendingPuts, new RestoreOptions(epoch, hasMore, /* acceptsLostKeys= */ false, exportVersion));
+            epoch = sender.sendPart(pendingPuts, createOptions(hasMore, /* isLossAccepted= */ false));
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.RECORDS_DAMAGED) {
                 throw e;
             }
             confirmer.accept(e.getDetail());
             acceptsLostKeys = true;
-            epoch = sender.sendPart(pendingPuts, new RestoreOptions(epoch, hasMore, acceptsLostKeys, exportVersion));
+            epoch = sender.sendPart(pendingPuts, createOptions(hasMore, acceptsLostKeys));
         }
         pendingPuts.clear();
+        pendingKeys.clear();
         pendingBytes = 0;
+    }
+
+    private RestoreOptions createOptions(boolean hasMore, boolean isLossAccepted) {
+        OptionalLong exportVersion = OptionalLong.of(versions.getMin() > 0 ? Math.max(0, versions.getMax()) : 0);
+        String exportDigest = digests.size() == 1 ? digests.iterator().next() : "";
+        return new RestoreOptions(epoch, hasMore, isLossAccepted, exportVersion, exportDigest, pendingKeys);
     }
 }

@@ -2,14 +2,20 @@ package io.domicile.cli.transfer;
 
 import com.google.protobuf.ByteString;
 import io.domicile.client.Placement;
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Optional;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link RecordLine}s of one exported customer. */
 final class CustomerWriter {
@@ -25,48 +31,59 @@ final class CustomerWriter {
         }
     }
 
+    /** Even if all are escaped, they fit into {@link ImportWindow#MAX_LINE_BYTES} beside the largest value. */
+    private static final int MAX_KEY_BYTES_PER_LINE = 512 << 10;
+
     private final OutputStream output;
     private final String customerId;
+    private final Digest digest;
     private final Home home;
+    private final List<String> pendingKeys = new ArrayList<>();
+    private int pendingKeyBytes;
+
+    /** The last line, which gets the idempotency keys. A line of their own would break a reader that expects only records. */
+    private @Nullable RecordLine pendingLine;
+
     private long recordCount;
     private long byteCount;
 
-    CustomerWriter(OutputStream output, String customerId, Home home) {
+    CustomerWriter(OutputStream output, String customerId, Digest digest, Home home) {
         this.output = output;
         this.customerId = customerId;
+        this.digest = digest;
         this.home = home;
     }
 
     /** A customer who is pinned or has no record gets a line without a key. */
     void writeCustomer(RecordSource records) throws IOException {
-        if (home.pinned()) {
-            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null, true));
-        }
+        pendingLine = home.pinned() ? RecordLine.createKeylessLine(customerId, home.region(), true) : null;
         records.writeRecords(this);
-        if (byteCount == 0) {
-            writeLine(new RecordLine(customerId, home.region(), null, null, null, null, null, null));
-        }
+        writePendingLine();
     }
 
+    /** Takes the records in key order. Of the system records, it keeps only the idempotency keys. */
     void writeRecord(StoredRecord record) throws IOException {
-        writeRecord(
-                record.getKey(),
-                record.getValue(),
-                record.getVersion(),
-                Deadlines.findDeadline(record.getExpiresAtMillis()));
-    }
-
-    void writeRecord(ByteString key, ByteString value, long version, Optional<Instant> deadline) throws IOException {
+        if (SystemKeys.isSystemKey(record.getKey())) {
+            addIdempotencyKey(record);
+            return;
+        } else if (pendingLine != null) {
+            writePendingLine();
+        }
+        ByteString value = record.getValue();
         boolean isText = value.isValidUtf8();
-        writeLine(new RecordLine(
+        pendingLine = new RecordLine(
                 customerId,
                 home.region(),
-                key.toStringUtf8(),
+                record.getKey().toStringUtf8(),
                 isText ? value.toStringUtf8() : null,
                 isText ? null : Base64.getEncoder().encodeToString(value.toByteArray()),
-                version,
-                deadline.map(Instant::toString).orElse(null),
-                null));
+                record.getVersion(),
+                Deadlines.findDeadline(record.getExpiresAtMillis())
+                        .map(Instant::toString)
+                        .orElse(null),
+                null,
+                null,
+                null);
         recordCount++;
     }
 
@@ -78,8 +95,26 @@ final class CustomerWriter {
         return byteCount;
     }
 
-    private void writeLine(RecordLine line) throws IOException {
-        byte[] json = StrictJson.encode(line);
+    private void addIdempotencyKey(StoredRecord result) throws IOException {
+        ByteString systemKey = result.getKey();
+        String key = ResultKeys.findIdempotencyKey(systemKey);
+        if (key != null && StoredResults.isExported(result)) {
+            if (pendingKeyBytes + systemKey.size() > MAX_KEY_BYTES_PER_LINE) {
+                writePendingLine();
+            }
+            pendingKeys.add(key);
+            pendingKeyBytes += systemKey.size();
+        }
+    }
+
+    private void writePendingLine() throws IOException {
+        RecordLine line =
+                pendingLine != null ? pendingLine : RecordLine.createKeylessLine(customerId, home.region(), null);
+        byte[] json =
+                StrictJson.encode(pendingKeys.isEmpty() ? line : line.copyWithIdempotencyKeys(pendingKeys, digest));
+        pendingLine = null;
+        pendingKeys.clear();
+        pendingKeyBytes = 0;
         output.write(json);
         output.write('\n');
         byteCount += json.length + 1;

@@ -10,13 +10,13 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.client.RequestOptions;
-import io.domicile.client.ScanPage;
-import io.domicile.client.ScanQuery;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one version of each customer's records as {@link RecordLine}s, in the order of the customers and then of the
- * keys. A small customer is one scan page, and any other is read through {@link ExportPages}.
+ * keys. A small customer is one page, and any other is read through {@link ExportPages}.
  */
 final class Exporter {
     // The first pages of the customers of several windows are fetched concurrently, and held in memory.
@@ -45,9 +45,6 @@ final class Exporter {
     private static final int MAX_LARGE_PAGES = 4;
 
     private static final int MAX_SORT_BUFFER_BYTES = 16 << 20;
-
-    /** The read limit counts only values, so the keys are bounded by their number. */
-    private static final ScanQuery PREFETCH_QUERY = ScanQuery.ofPrefix("").withLimit(128);
 
     private final Router router;
     private final Executor executor;
@@ -201,46 +198,28 @@ final class Exporter {
 
     /** Fails with {@code too_large} unless one small page has all records. */
     private FirstPage prefetchCustomer(InputCustomer input, String customerId) {
-        if (selection == Selection.DUPLICATE) {
-            throw new DomicileException(ErrorCode.TOO_LARGE, "a duplicate is not prefetched");
+        UnfinishedExport export = readFirstPage(input, customerId, PREFETCH_OPTIONS);
+        // A node of release 0.4.0 applies the read limit only to each value.
+        if (!export.page().getCursor().isEmpty()
+                || export.page().getMutations().size() > 2 * PREFETCH_OPTIONS.maxReadBytes()) {
+            throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
         }
-        return sendFirstRequest(input, customerId, connection -> {
-            BlockingClient client = connection.asBlocking();
-            ScanPage page = scanPage(client, customerId, PREFETCH_QUERY, PREFETCH_OPTIONS);
-            if (page.nextQuery().isPresent()) {
-                throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
-            }
-            return encodeCustomer(customerId, new CustomerWriter.Home(client.locate(customerId)), writer -> {
-                for (ScanPage.Entry entry : page.records()) {
-                    writer.writeRecord(
-                            entry.key().toByteString(),
-                            entry.value().toByteString(),
-                            entry.version(),
-                            entry.deadline());
-                }
-            });
-        });
+        return encodeCustomer(export);
     }
 
     private FirstPage startExport(InputCustomer input) {
-        String customerId = input.idSupplier().get();
-        UnfinishedExport export = sendFirstRequest(
+        UnfinishedExport export = readFirstPage(input, input.idSupplier().get(), RequestOptions.DEFAULT);
+        return export.page().getCursor().isEmpty() ? encodeCustomer(export) : export;
+    }
+
+    private UnfinishedExport readFirstPage(InputCustomer input, String customerId, RequestOptions options) {
+        return sendFirstRequest(
                 input,
                 customerId,
                 client -> new UnfinishedExport(
                         customerId,
                         client.getJurisdiction(),
-                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY)));
-        if (!export.page().getCursor().isEmpty()) {
-            return export;
-        }
-        // A single page is one step of the shard, so it is sorted and has no deletion.
-        return encodeCustomer(customerId, findHome(export), writer -> {
-            for (StoredRecord record :
-                    Change.parseFrom(export.page().getMutations()).getMutationsList()) {
-                writer.writeRecord(record);
-            }
-        });
+                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY, options)));
     }
 
     private void finishExport(UnfinishedExport export) throws IOException {
@@ -250,10 +229,11 @@ final class Exporter {
                     export.page(),
                     cursor -> {
                         progress.reportProgress(windowRecordCount);
-                        return sendRequest(export, client -> readExportPage(client, customerId, cursor));
+                        return sendRequest(
+                                export, client -> readExportPage(client, customerId, cursor, RequestOptions.DEFAULT));
                     },
                     sorter);
-            CustomerWriter writer = new CustomerWriter(output, customerId, findHome(export));
+            CustomerWriter writer = createWriter(export, output);
             writer.writeCustomer(_ -> sorter.visitRecords(record -> {
                 writer.writeRecord(record);
                 progress.reportProgress(windowRecordCount + writer.getRecordCount());
@@ -282,7 +262,8 @@ final class Exporter {
                 export.jurisdiction(), export.customerId(), client -> request.apply(client.asBlocking())));
     }
 
-    private ExportPage readExportPage(BlockingClient client, String customerId, ByteString cursor) {
+    private ExportPage readExportPage(
+            BlockingClient client, String customerId, ByteString cursor, RequestOptions options) {
         return OperatorCalls.readExportPage(
                 client,
                 customerId,
@@ -290,21 +271,27 @@ final class Exporter {
                         .setExportCursor(cursor)
                         .setAllowsGap(selection == Selection.SERVED_OR_QUARANTINED)
                         .setReadsDuplicate(selection == Selection.DUPLICATE)
-                        .build());
+                        .setIncludesIdempotencyKeys(true)
+                        .build(),
+                options);
     }
 
-    private ScanPage scanPage(BlockingClient client, String customerId, ScanQuery query, RequestOptions options) {
-        return selection == Selection.SERVED_OR_QUARANTINED
-                ? OperatorCalls.scanDespiteGap(client, customerId, query, options)
-                : client.scan(customerId, query, options);
+    private CustomerWriter createWriter(UnfinishedExport export, OutputStream target) {
+        Digest digest = router.getClient(export.jurisdiction()).computeDigest(export.customerId());
+        return new CustomerWriter(target, export.customerId(), digest, findHome(export));
     }
 
-    private static EncodedCustomer encodeCustomer(
-            String customerId, CustomerWriter.Home home, CustomerWriter.RecordSource records) {
+    /** A single page is one step of the shard, so it is sorted and has no deletion. */
+    private EncodedCustomer encodeCustomer(UnfinishedExport export) {
         ByteString.Output lines = ByteString.newOutput();
-        CustomerWriter writer = new CustomerWriter(lines, customerId, home);
+        CustomerWriter writer = createWriter(export, lines);
         try {
-            writer.writeCustomer(records);
+            writer.writeCustomer(_ -> {
+                for (StoredRecord record :
+                        Change.parseFrom(export.page().getMutations()).getMutationsList()) {
+                    writer.writeRecord(record);
+                }
+            });
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

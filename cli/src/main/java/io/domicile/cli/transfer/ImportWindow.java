@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param lineNumbers includes the lines that the operations override; the last is the highest
      * @param lineNumbersByKey the part of {@code lineNumbers} that has each key; it may have other keys too
      * @param versions of the records with this target in the window; a line without one counts as 0
+     * @param idempotencyKeys those of {@code lineNumbers}, which precede the transaction
+     * @param digests field {@code digest} of the lines with this target in the window
      */
     record Batch(
             Target target,
@@ -61,7 +65,22 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             List<Operation> operations,
             List<Long> lineNumbers,
             Map<String, List<Long>> lineNumbersByKey,
-            LongSummaryStatistics versions) {
+            LongSummaryStatistics versions,
+            List<String> idempotencyKeys,
+            Set<String> digests) {
+        /** Returns an empty batch of the same target and window. */
+        private Batch createSuccessor() {
+            return new Batch(
+                    target,
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    lineNumbersByKey,
+                    versions,
+                    new ArrayList<>(),
+                    digests);
+        }
+
         long countBytes() {
             return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
         }
@@ -76,7 +95,9 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             @Nullable String key,
             @Nullable Operation operation,
             int byteCount,
-            long version)
+            long version,
+            List<String> idempotencyKeys,
+            @Nullable String digest)
             implements ParsedLine {}
 
     /** A line with only a bracket of a JSON array. */
@@ -150,10 +171,11 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         RecordLine fields = parseFields(element, bytes);
         Target target = new Target(fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()));
         requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
+        List<String> idempotencyKeys = validateIdempotencyKeys(fields);
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
-            return new Entry(target, line.number(), null, null, 0, 0);
+            return new Entry(target, line.number(), null, null, 0, 0, idempotencyKeys, fields.digest());
         }
         // One bad operation would fail the other lines of its transaction, so the limits are checked here.
         requireArgument(!key.isEmpty(), "field 'key' is empty");
@@ -168,7 +190,18 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 key,
                 expiresAt == null ? put : put.withDeadline(OperationJson.parseDeadline(expiresAt)),
                 value.size(),
-                Objects.requireNonNullElse(fields.version(), 0L));
+                Objects.requireNonNullElse(fields.version(), 0L),
+                idempotencyKeys,
+                fields.digest());
+    }
+
+    private static List<String> validateIdempotencyKeys(RecordLine fields) {
+        List<String> keys = Objects.requireNonNullElse(fields.idempotencyKeys(), List.of());
+        for (String key : keys) {
+            requireArgument(key != null && !key.isEmpty(), "field 'idempotency_keys' has an empty or null element");
+            requireSize("idempotency key", Contents.ofUtf8(key), Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+        }
+        return keys;
     }
 
     /** Database shells print a JSON array with one element per line. */
@@ -233,10 +266,21 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 .filter(entry -> entry.key() != null)
                 .mapToLong(Entry::version)
                 .summaryStatistics();
-        Batch batch =
-                new Batch(target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey, versions);
+        Set<String> digests =
+                entries.stream().map(Entry::digest).filter(Objects::nonNull).collect(Collectors.toSet());
+        Batch batch = new Batch(
+                target,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                lineNumbersByKey,
+                versions,
+                new ArrayList<>(),
+                digests);
         batches.add(batch);
         long byteCount = 0;
+        // By the number of the overriding line. Its batch reports the overridden ones too.
+        Map<Long, List<String>> overriddenLineKeys = new HashMap<>();
         for (Entry entry : entries) {
             if (entry.key() != null) {
                 lineNumbersByKey
@@ -247,11 +291,13 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         for (Entry entry : entries) {
             List<Long> lineNumbers = lineNumbersByKey.getOrDefault(entry.key(), List.of(entry.lineNumber()));
             if (lineNumbers.getLast() != entry.lineNumber()) {
+                overriddenLineKeys
+                        .computeIfAbsent(lineNumbers.getLast(), _ -> new ArrayList<>())
+                        .addAll(entry.idempotencyKeys());
                 continue;
             }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
-                batch = new Batch(
-                        target, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), lineNumbersByKey, versions);
+                batch = batch.createSuccessor();
                 batches.add(batch);
                 byteCount = 0;
             }
@@ -259,6 +305,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 batch.keys().add(entry.key());
                 batch.operations().add(entry.operation());
             }
+            batch.idempotencyKeys().addAll(overriddenLineKeys.getOrDefault(entry.lineNumber(), List.of()));
+            batch.idempotencyKeys().addAll(entry.idempotencyKeys());
             batch.lineNumbers().addAll(lineNumbers);
             byteCount += entry.byteCount();
         }

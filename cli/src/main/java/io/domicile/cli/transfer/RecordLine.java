@@ -1,7 +1,9 @@
 package io.domicile.cli.transfer;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.domicile.protocol.Digest;
 import io.domicile.server.json.RefusesNull;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param version written by an export; only a restore reads it, because the cluster assigns versions
  * @param expiresAt the deadline of the record, in RFC 3339 format
  * @param pinned if true, the customer is pinned to {@code home}
+ * @param idempotencyKeys keys that the customer has used, whichever records they have written
+ * @param digest written with {@code idempotencyKeys}; it tells a restore whether the versions are those of its customer and cluster
  */
-@RefusesNull(except = {"value", "value_base64", "version", "expires_at", "pinned", "_id"})
+@RefusesNull(except = {"value", "value_base64", "version", "expires_at", "pinned", "idempotency_keys", "digest", "_id"})
 @JsonIgnoreProperties("_id") // mongoexport writes it in every line.
 record RecordLine(
         String customer,
@@ -23,7 +27,19 @@ record RecordLine(
         @Nullable String valueBase64,
         @Nullable Long version,
         @Nullable String expiresAt,
-        @Nullable Boolean pinned) {
+        @Nullable Boolean pinned,
+        @Nullable List<String> idempotencyKeys,
+        @Nullable String digest) {
+    /** Returns a line without a record. */
+    static RecordLine createKeylessLine(String customer, String home, @Nullable Boolean pinned) {
+        return new RecordLine(customer, home, null, null, null, null, null, pinned, null, null);
+    }
+
+    RecordLine copyWithIdempotencyKeys(List<String> keys, Digest customerDigest) {
+        return new RecordLine(
+                customer, home, key, value, valueBase64, version, expiresAt, pinned, keys, customerDigest.toString());
+    }
+
     /** Omits the contents. */
     @Override
     public String toString() {

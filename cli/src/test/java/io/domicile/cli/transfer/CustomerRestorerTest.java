@@ -77,6 +77,25 @@ class CustomerRestorerTest {
     }
 
     @Test
+    void sendsIdempotencyKeysInPartsAndDigestOnlyIfItIsUnique() throws IOException {
+        List<String> keys =
+                IntStream.range(0, 700).mapToObj(index -> "pay-" + index).toList();
+        String line = "{\"customer\": \"eu:ada\", \"idempotency_keys\": [\"%s\"], \"digest\": \"%s\"}\n";
+
+        restoreFile(line.formatted(String.join("\",\"", keys), "0a"), this::acceptPart);
+
+        assertThat(sentOptions)
+                .hasSize(2)
+                .flatMap(RestoreOptions::idempotencyKeys)
+                .isEqualTo(keys);
+        assertThat(sentOptions.getLast().exportDigest()).isEqualTo("0a");
+
+        restoreFile(line.formatted("pay-1", "0a") + line.formatted("pay-2", "0b"), this::acceptPart);
+
+        assertThat(sentOptions.getLast().exportDigest()).isEmpty();
+    }
+
+    @Test
     void startsNewPartAtByteLimit() throws IOException {
         String export = IntStream.range(0, 3)
                 .mapToObj(index -> "{\"customer\": \"eu:ada\", \"key\": \"%d\", \"value\": \"%s\"}\n"

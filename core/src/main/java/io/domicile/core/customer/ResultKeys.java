@@ -31,6 +31,13 @@ public final class ResultKeys {
         return isResultKey(key) && key.getByte(1) == 'i' && !isMarker(key);
     }
 
+    /** Returns the idempotency key whose result is the record {@code key}, or null. Omits the namespace of role {@code operator}. */
+    public static @Nullable String findIdempotencyKey(ByteString key) {
+        return isKeyedResult(Slice.copyOf(key)) && key.substring(PREFIX_BYTES).isValidUtf8()
+                ? key.substring(PREFIX_BYTES).toStringUtf8()
+                : null;
+    }
+
     public static boolean isMarker(Slice key) {
         return key.getLength() == MARKER_PREFIX.size() + Limits.KEY_DIGEST_BYTES
                 && SystemKeys.isSystemKey(key)

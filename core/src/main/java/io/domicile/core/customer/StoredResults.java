@@ -36,6 +36,15 @@ public final class StoredResults {
                 : record.getValue();
     }
 
+    /** Returns whether an export has the idempotency key of {@code record}. It omits those of creations, re-homes and moves. */
+    public static boolean isExported(StoredRecord record) {
+        if (ResultKeys.findIdempotencyKey(record.getKey()) == null) {
+            return false;
+        }
+        Response response = decodeResponse(record);
+        return !response.hasPlacement() && !response.hasMove();
+    }
+
     public static StoredRecord dropLargeResponse(StoredRecord record) {
         return replaceResponse(record, "an earlier attempt has run, and a restore has dropped its large result");
     }

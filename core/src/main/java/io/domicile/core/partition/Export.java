@@ -2,6 +2,8 @@ package io.domicile.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ExpiredRecordException;
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Deadlines;
@@ -13,6 +15,7 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,8 @@ public final class Export implements ChangeObserver {
     private long memoryBytes;
     private boolean omitsSystemKeys;
     private boolean omitsJournal;
+    private boolean includesIdempotencyKeys;
+    private long keyWatermarkMillis;
     private long expiryCutoffMillis;
 
     /** The position of the scan, or null after its end. */
@@ -68,6 +73,15 @@ public final class Export implements ChangeObserver {
     /** Restricts the export to the keys of users. The call precedes the first read. */
     public void omitSystemKeys() {
         omitsSystemKeys = true;
+    }
+
+    /**
+     * Exempts the idempotency keys that outlast {@code watermarkMillis} from {@link #omitSystemKeys}. Their records have no value. The
+     * call precedes the first read.
+     */
+    public void includeIdempotencyKeys(long watermarkMillis) {
+        includesIdempotencyKeys = true;
+        keyWatermarkMillis = watermarkMillis;
     }
 
     /** Omits the journal, which only the feed of this jurisdiction reads. The call precedes the first read. */
@@ -139,7 +153,7 @@ public final class Export implements ChangeObserver {
                     if (Deadlines.hasPassed(Timers.findDeadline(record), expiryCutoffMillis)) {
                         throw new ExpiredRecordException(List.of(record.getKey().toByteString()));
                     }
-                    record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
+                    writeRecord(record, target);
                 }
                 return target.getLength() < endOffset;
             });
@@ -176,7 +190,7 @@ public final class Export implements ChangeObserver {
     @Override
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
-            if ((omitsSystemKeys && SystemKeys.isSystemKey(mutation.getKey()))
+            if ((omitsSystemKeys && isOmittedSystemKey(mutation.getKey()))
                     || (omitsJournal && SystemKeys.isJournalKey(Slice.copyOf(mutation.getKey())))) {
                 continue;
             }
@@ -188,6 +202,25 @@ public final class Export implements ChangeObserver {
         }
     }
 
+    private boolean isOmittedSystemKey(ByteString key) {
+        return SystemKeys.isSystemKey(key) && !(includesIdempotencyKeys && ResultKeys.findIdempotencyKey(key) != null);
+    }
+
+    private void writeRecord(RecordView record, ProtoWriter target) {
+        if (!omitsSystemKeys || !SystemKeys.isSystemKey(record.getKey())) {
+            record.writeTo(target, Change.MUTATIONS_FIELD_NUMBER);
+        } else if (!Deadlines.isDead(record.getExpiresAtMillis(), keyWatermarkMillis)) {
+            StoredRecord result = record.toMessage();
+            if (StoredResults.isExported(result)) {
+                target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, removeResult(result));
+            }
+        }
+    }
+
+    private static StoredRecord removeResult(StoredRecord result) {
+        return result.toBuilder().clearValue().clearExpiresAtMillis().build();
+    }
+
     /** The scan omits changed keys, so that it ends even if a writer appends faster than the receiver takes records. */
     private boolean hasChanged(RecordView record) {
         return !changedKeys.isEmpty() && changedKeys.containsKey(record.getKey().toByteString());
@@ -196,16 +229,31 @@ public final class Export implements ChangeObserver {
     private @Nullable ByteString scanSlice(ByteString fromKey, long maxBytes, Predicate<RecordView> visitor) {
         long minVersion = base != null && scansDelta ? base.version() + 1 : 0;
         Predicate<RecordView> limitedVisitor =
-                omitsSystemKeys ? record -> !SystemKeys.isSystemKey(record.getKey()) && visitor.test(record) : visitor;
-        return limitScanPosition(customers
-                .getStore()
-                .scanSlice(digest, fromKey, minVersion, maxBytes, limitedVisitor)
-                .nextKey());
+                omitsSystemKeys ? record -> isInScannedRange(record.getKey()) && visitor.test(record) : visitor;
+        RecordStore.ScannedSlice slice =
+                customers.getStore().scanSlice(digest, fromKey, minVersion, maxBytes, limitedVisitor);
+        ByteString endKey = limitScanPosition(slice.nextKey());
+        return SystemKeys.FIRST_RESULT.equals(endKey)
+                        && !endKey.equals(slice.nextKey())
+                        && slice.scannedBytes() < maxBytes
+                ? scanSlice(endKey, maxBytes - slice.scannedBytes(), visitor)
+                : endKey;
     }
 
-    /** The system keys follow all others, so a scan that omits them ends at the first. */
+    private boolean isInScannedRange(Slice key) {
+        return !SystemKeys.isSystemKey(key)
+                || (includesIdempotencyKeys && key.toByteString().startsWith(SystemKeys.FIRST_RESULT));
+    }
+
+    /** The system keys follow all others, so a scan that omits them ends at the first, or skips to the idempotency keys. */
     private @Nullable ByteString limitScanPosition(@Nullable ByteString key) {
-        return omitsSystemKeys && key != null && SystemKeys.isSystemKey(key) ? null : key;
+        if (!omitsSystemKeys || key == null || isInScannedRange(Slice.copyOf(key))) {
+            return key;
+        }
+        return includesIdempotencyKeys
+                        && ByteString.unsignedLexicographicalComparator().compare(key, SystemKeys.FIRST_RESULT) < 0
+                ? SystemKeys.FIRST_RESULT
+                : null;
     }
 
     private boolean isExpired(RecordView record) {
@@ -217,6 +265,9 @@ public final class Export implements ChangeObserver {
         changedBytes -= changed.getValue();
         memoryBytes -= KEY_OVERHEAD_BYTES + changed.getKey().size();
         StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
+        if (record != null && omitsSystemKeys && SystemKeys.isSystemKey(record.getKey())) {
+            record = StoredResults.isExported(record) ? removeResult(record) : null;
+        }
         // No earlier header has this version, so a delta from any of them includes the deletion.
         return record != null
                 ? record

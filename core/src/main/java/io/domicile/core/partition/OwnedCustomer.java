@@ -269,6 +269,11 @@ public final class OwnedCustomer implements ExpiryContext {
         return partition.getDrains().isDraining(getDigest());
     }
 
+    /** Returns null if this replica's records of the customer are not damaged. */
+    public @Nullable Damage findDamage() {
+        return customers.findDamage(digestHigh, digestLow);
+    }
+
     public boolean hasProposals() {
         return findLastProposal() != null;
     }

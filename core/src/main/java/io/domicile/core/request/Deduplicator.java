@@ -122,7 +122,8 @@ final class Deduplicator {
             return null;
         } else if (isOperatorCommand(request) && readKeyedResult(customer::readLatestRecord, idempotencyKey, true)) {
             return replayResult(record.getValue(), request);
-        } else if (!readKeyedResult(customer::readLatestRecord, idempotencyKey, false)) {
+        } else if (!readKeyedResult(customer::readLatestRecord, idempotencyKey, false)
+                || (usesOperatorNamespace(request) && ImportedKeys.lacksFingerprint(record.getValue()))) {
             return null;
         }
         Response.Builder answer = replayResult(record.getValue(), request);
@@ -191,7 +192,9 @@ final class Deduplicator {
             return null;
         }
         List<ByteString> partFingerprints = request.getPart().getKeyLookup().getFingerprintsList();
-        if (partFingerprints.isEmpty()) {
+        if (ImportedKeys.lacksFingerprint(record.getValue())) {
+            return KeyMarkers.POSSIBLY_REORDERED;
+        } else if (partFingerprints.isEmpty()) {
             return KeyMarkers.FIRST_KEY_FOUND;
         }
         ByteString stored =

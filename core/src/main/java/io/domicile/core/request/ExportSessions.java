@@ -19,6 +19,7 @@ import io.domicile.protocol.wire.ExportCursor;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ScanResult;
+import io.domicile.storage.ReadLimitException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -73,8 +74,12 @@ public final class ExportSessions {
         this.customers = customers;
     }
 
-    /** Writes the page that follows the request's cursor as a field of a {@link Response}. */
-    void writePage(OwnedCustomer customer, RequestView request, ProtoWriter response) {
+    /**
+     * Writes the page that follows the request's cursor as a field of a {@link Response}.
+     *
+     * @throws ReadLimitException if the request has a read limit, and a page of that size is not the last
+     */
+    void writePage(OwnedCustomer customer, RequestView request, boolean includesIdempotencyKeys, ProtoWriter response) {
         ExportCursor cursor = request.getScan().parseExportCursor();
         long cutoffMillis = customer.getExpiryCutoffMillis();
         // Any page can be the last, whose version is that of the export.
@@ -89,17 +94,23 @@ public final class ExportSessions {
             sessionsByToken.remove(cursor.getToken());
         } else {
             session = openSession(customer, cursor);
+            if (includesIdempotencyKeys) {
+                session.export().includeIdempotencyKeys(customer.getNextHeader().getWatermarkMillis());
+            }
             response.writeBool(ExportPage.REOPENED_FIELD_NUMBER, cursor.hasBase());
             response.writeBool(
                     ExportPage.RESTARTED_FIELD_NUMBER,
                     cursor.hasBase() && !session.export().hasBase());
         }
         session.export().setExpiryCutoffMillis(cutoffMillis);
-        writeMutations(session.export(), response);
+        writeMutations(session.export(), getScanPageBytes(request), response);
         response.writeVarint(
                 ExportPage.VERSION_FIELD_NUMBER, customer.getHeader().getVersion());
         if (session.export().isComplete()) {
             session.export().close();
+        } else if (request.computeReadLimit() > 0) {
+            session.export().close();
+            throw new ReadLimitException();
         } else {
             response.writeMessage(ExportPage.CURSOR_FIELD_NUMBER, suspendSession(session, cursor));
         }
@@ -113,10 +124,10 @@ public final class ExportSessions {
         ExportCursor cursor = request.getScan().parseExportCursor();
         Session session = findSession(digest, cursor);
         if (session != null) {
-            session.export().tryScan(getScanPageBytes());
+            session.export().tryScan(getScanPageBytes(request));
         } else {
             long minVersion = cursor.hasBase() ? cursor.getBase().getVersion() + 1 : 0;
-            customers.tryScan(digest, ByteString.EMPTY, minVersion, getScanPageBytes());
+            customers.tryScan(digest, ByteString.EMPTY, minVersion, getScanPageBytes(request));
         }
     }
 
@@ -177,13 +188,13 @@ public final class ExportSessions {
         return cursor.getJurisdiction().equals(jurisdiction) && cursor.getIncarnation() == incarnations.getCurrent();
     }
 
-    private void writeMutations(Export export, ProtoWriter response) {
+    private void writeMutations(Export export, long scanPageBytes, ProtoWriter response) {
         long changePageBytes =
                 Math.min((long) CHUNKS_PER_CHANGE_PAGE * settings.chunkBytes(), Limits.MAX_TRANSACTION_BYTES);
         int mutationsOffset = response.beginPaddedMessage(ExportPage.MUTATIONS_FIELD_NUMBER);
         try {
             long endOffset = response.getLength() + changePageBytes;
-            readByteCount += export.readRecords(response, getScanPageBytes());
+            readByteCount += export.readRecords(response, scanPageBytes);
             if (export.isScanned() || export.getMemoryBytes() > getMemoryLimitBytes() / MAX_SESSIONS) {
                 int startOffset = response.getLength();
                 export.readChangedRecords(response, endOffset);
@@ -220,7 +231,8 @@ public final class ExportSessions {
         return settings.checkpointBytes() / MEMORY_DIVISOR;
     }
 
-    private long getScanPageBytes() {
-        return Math.min((long) CHUNKS_PER_SCAN_PAGE * settings.chunkBytes(), Limits.SCAN_PAGE_BYTES);
+    private long getScanPageBytes(RequestView request) {
+        long pageBytes = Math.min((long) CHUNKS_PER_SCAN_PAGE * settings.chunkBytes(), Limits.SCAN_PAGE_BYTES);
+        return request.computeReadLimit() > 0 ? Math.min(pageBytes, request.computeReadLimit()) : pageBytes;
     }
 }

@@ -33,6 +33,10 @@ final class KeyMarkers {
                     FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
                     "the idempotency key was already used with the same parts in another order")
             .getFailure();
+    static final Failure POSSIBLY_REORDERED = Failures.create(
+                    FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,
+                    "this customer has used the idempotency key before an export or a restore, possibly with the same parts in another order; check the records")
+            .getFailure();
 
     private KeyMarkers() {}
 

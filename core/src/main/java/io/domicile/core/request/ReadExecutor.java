@@ -5,6 +5,7 @@ import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
@@ -18,6 +19,7 @@ import io.domicile.storage.RecordStore;
 
 /** Answers a request that changes nothing from applied state, at once and without allocation. */
 final class ReadExecutor {
+    private final LocalShard localShard;
     private final Slice jurisdictionName;
     private final RecordStore store;
     private final ResponseWriter responses;
@@ -37,6 +39,7 @@ final class ReadExecutor {
             ResponseWriter responses) {
         jurisdictionName = Slice.copyOf(
                 ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
+        this.localShard = localShard;
         this.store = store;
         this.customerChanges = customerChanges;
         this.exports = exports;
@@ -65,7 +68,10 @@ final class ReadExecutor {
             if (!request.hasScan()) {
                 evaluateTransaction(customer, request, response);
             } else if (request.getScan().isExport()) {
-                exports.writePage(customer, request, response);
+                // Until level 2, a rollback can follow, and the 'import' of release 0.4.0 rejects the keys.
+                boolean includesKeys = request.getScan().getIncludesIdempotencyKeys()
+                        && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
+                exports.writePage(customer, request, includesKeys, response);
             } else if (!scanPage.tryWritePage(
                     request, customer.getHeader().getVersion(), customer.getExpiryCutoffMillis(), response)) {
                 responses.discardResponse();

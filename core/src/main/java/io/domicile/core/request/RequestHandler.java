@@ -193,6 +193,10 @@ public final class RequestHandler {
         relay.receiveResponse(response);
     }
 
+    public void receiveSalvageMessage(Partition partition, RemoteReplica from, PeerMessage message) {
+        PeerSalvage.receiveMessage(customers, partition, from, message);
+    }
+
     public void tick() {
         relay.tick();
         hotCustomers.startPeriod();

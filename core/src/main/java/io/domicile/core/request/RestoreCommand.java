@@ -12,6 +12,7 @@ import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
+import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -33,6 +34,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreHistory;
 import io.domicile.protocol.wire.RestoreHistory.Restore;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.SalvageReply;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
 import io.domicile.storage.RecordStore;
@@ -150,19 +152,26 @@ final class RestoreCommand {
             return refuseCondition("the customer cannot be restored, because it is "
                     + QuarantineCommands.describeReason(QUARANTINE_REASON_AMBIGUOUS_ERASURE));
         }
-        SalvagedResults results = new SalvagedResults(change.getHeader().getWatermarkMillis());
-        boolean isReadable = store.salvageRecords(customer.getDigest(), SystemKeys.FIRST_RESULT, results::addRecord);
-        if (!part.getAcceptsLostKeys() && (!isReadable || results.hasDroppedResults())) {
-            String cause = isReadable
+        SalvageReply results = PeerSalvage.salvageLocally(
+                store, customer.getDigest(), change.getHeader().getWatermarkMillis());
+        Damage damage = customer.findDamage();
+        if (!results.getIsReadable() && damage != null && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            results = PeerSalvage.addPeerResults(customer, damage, results);
+            if (results == null) {
+                return Response.newBuilder().setFailure(PeerSalvage.AWAITING_PEERS);
+            }
+        }
+        if (!part.getAcceptsLostKeys() && (!results.getIsReadable() || results.getHasDroppedResults())) {
+            String cause = results.getIsReadable()
                     ? "the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes"
                     : "the damaged data may hold idempotency keys of the customer";
             return Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                    cause + ", so a restore keeps only " + results.listRecords().size()
+                    cause + ", so a restore keeps only " + results.getRecordsCount()
                             + " stored results, and a retry of a write whose key is lost takes effect again");
         }
         change.setClear(true)
-                .addAllMutations(results.listRecords())
+                .addAllMutations(results.getRecordsList())
                 .addAllMutations(SalvagedLinks.salvageLinks(
                         store, customer.getDigest(), change.getHeader(), incarnations.getCurrent()))
                 .addMutations(LinkReader.createHorizon(
@@ -223,8 +232,11 @@ final class RestoreCommand {
             if (part.hasRestoredVersion()) {
                 restore.setRestoredVersion(part.getRestoredVersion()).setCommandNonce(part.getCommandNonce());
             } else {
-                // A version that the customer has never had is that of another customer or cluster.
-                boolean isForeign = Long.compareUnsigned(part.getExportVersion(), version) >= 0;
+                // The digest depends on the id and the cluster secret, which a cluster that was seeded from a backup
+                // shares.
+                boolean isForeign =
+                        !part.getExportDigest().equals(customer.getDigest().toString())
+                                || Long.compareUnsigned(part.getExportVersion(), version) >= 0;
                 restore.setRestoredVersion(version - 1).setExportVersion(isForeign ? 0 : part.getExportVersion());
             }
             if (part.hasResultVersions()) {
@@ -260,6 +272,7 @@ final class RestoreCommand {
                         .setExpiresAtMillis(expiryMillis));
             }
         }
+        ImportedKeys.addResults(part.getIdempotencyKeysList(), reader, version, keyRetentionMillis, change);
         if (addsEarlierVersion && !change.getClear()) {
             // A delta would miss those results. None spans a mutation of version 0.
             change.addMutations(createIdRecord(part));

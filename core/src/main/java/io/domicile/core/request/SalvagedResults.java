@@ -14,7 +14,7 @@ import java.util.Queue;
 
 /**
  * The unexpired results of a customer, as far as they fit into one change beside a part's records. Large responses are dropped
- * first, and then the results of the oldest writes.
+ * first, then the responses of the oldest writes, and then their keys.
  */
 final class SalvagedResults {
     /** Bounds the time for which the first part holds the shard. */
@@ -28,6 +28,10 @@ final class SalvagedResults {
     private final Queue<StoredRecord> largeResults = new PriorityQueue<>(
             Comparator.comparingInt(StoredRecord::getSerializedSize).reversed());
     private final Queue<StoredRecord> smallResults =
+            new PriorityQueue<>(Comparator.comparingLong(StoredRecord::getVersion));
+
+    /** The results that cannot shrink any further. */
+    private final Queue<StoredRecord> minimalResults =
             new PriorityQueue<>(Comparator.comparingLong(StoredRecord::getVersion));
 
     /** The holds and the restores. */
@@ -71,6 +75,7 @@ final class SalvagedResults {
 
     List<StoredRecord> listRecords() {
         List<StoredRecord> records = new ArrayList<>(pinnedRecords);
+        records.addAll(minimalResults);
         records.addAll(smallResults);
         records.addAll(largeResults);
         return records;
@@ -83,9 +88,23 @@ final class SalvagedResults {
             smallResults.add(small);
             keptBytes += small.getSerializedSize() - large.getSerializedSize();
         }
+        while (keptBytes > Limits.MAX_TRANSACTION_BYTES && !smallResults.isEmpty()) {
+            StoredRecord small = smallResults.remove();
+            StoredRecord minimal = minimizeResult(small);
+            minimalResults.add(minimal);
+            keptBytes += minimal.getSerializedSize() - small.getSerializedSize();
+        }
         while (keptBytes > Limits.MAX_TRANSACTION_BYTES) {
-            keptBytes -= smallResults.remove().getSerializedSize();
+            keptBytes -= minimalResults.remove().getSerializedSize();
             isFull = true;
         }
+    }
+
+    private static StoredRecord minimizeResult(StoredRecord record) {
+        if (!ResultKeys.isResultKey(Slice.copyOf(record.getKey()))) {
+            return record;
+        }
+        StoredRecord replacement = StoredResults.replaceResponse(record, "a restore has dropped the result");
+        return replacement.getSerializedSize() < record.getSerializedSize() ? replacement : record;
     }
 }

@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -380,9 +381,15 @@ final class WriteExecutor {
             case PUT_HOLD, REMOVE_HOLD -> HoldCommands.editHolds(placements, customer, command, change);
             case REHOME -> placements.rehome(customer, command, change);
             case RESTORE_RECORDS -> restores.restorePart(customer, command.getRestoreRecords(), change);
+            case IMPORT_KEYS -> importKeys(customer, command.getImportKeys(), change);
             default -> placements.startMove(customer, command, change);
         };
-        if (answer.hasFailure()) {
+        if (answer.getFailure().equals(PeerSalvage.AWAITING_PEERS)) {
+            // A fence would store this failure as the request's result.
+            response.writeFields(answer.build());
+            answerAfterPending(customer, request, response, responder);
+            return;
+        } else if (answer.hasFailure()) {
             reportFailure(customer, request, answer.getFailure(), response, responder);
             return;
         }
@@ -411,6 +418,21 @@ final class WriteExecutor {
         changeWriter.writeFields(change.build());
         Placement placement = newHeader.hasPlacement() ? newHeader.getPlacement() : customer.getPlacement();
         proposeEncodedChange(customer, request, placement, response, responder);
+    }
+
+    private Response.Builder importKeys(OwnedCustomer customer, ImportKeys command, Change.Builder change) {
+        if (!localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                    "idempotency_keys can be imported only after 'upgrade finalize'");
+        }
+        ImportedKeys.addResults(
+                command.getIdempotencyKeysList(),
+                customer::getLatestRecord,
+                change.getHeader().getVersion() + 1,
+                deduplicator.computeKeyRetentionMillis(),
+                change);
+        return placements.describe(customer.getPlacement());
     }
 
     private void reportFailure(

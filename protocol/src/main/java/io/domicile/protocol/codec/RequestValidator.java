@@ -19,6 +19,8 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Validates requests. Clients call it before sending, and nodes again on receipt. */
@@ -68,6 +70,9 @@ public final class RequestValidator {
                                 request.toMessage().getCreateCustomer().getCustomerId());
             }
             case RESTORE_RECORDS -> validateRestore(request.toMessage().getRestoreRecords());
+            case IMPORT_KEYS ->
+                validateImportedKeys(
+                        request.toMessage().getImportKeys().getIdempotencyKeysList(), Limits.MAX_IMPORTED_KEYS);
             case REHOME ->
                 validateHome(Requests.normalizeRehome(request.toMessage()).getHome());
             case START_MOVE -> validateHome(request.toMessage().getStartMove().getDestinationHome());
@@ -88,6 +93,24 @@ public final class RequestValidator {
         return byteCount > Limits.MAX_IDEMPOTENCY_KEY_BYTES
                 ? reportTooLarge("idempotency key", byteCount, Limits.MAX_IDEMPOTENCY_KEY_BYTES)
                 : null;
+    }
+
+    /** Returns why one request cannot have {@code keys}, of which {@code maxCount} are allowed, or null. */
+    public static @Nullable Failure validateImportedKeys(List<String> keys, int maxCount) {
+        if (keys.size() > maxCount) {
+            return createFailure(
+                    FailureCode.FAILURE_CODE_TOO_LARGE,
+                    "the request has " + keys.size() + " idempotency keys; the limit is " + maxCount);
+        }
+        for (String key : keys) {
+            Failure failure = key.isEmpty()
+                    ? reportInvalid("an idempotency key is empty")
+                    : validateIdempotencyKey(key.getBytes(StandardCharsets.UTF_8).length);
+            if (failure != null) {
+                return failure;
+            }
+        }
+        return null;
     }
 
     /** {@code byteCount} is the sum of the keys and values of {@code count} operations. */
@@ -163,6 +186,10 @@ public final class RequestValidator {
         }
         if (restore.getResultVersions().getMaxVersionsCount() > Limits.MAX_INCARNATION + 1) {
             return reportInvalid("result_versions of a restore must have at most one version per incarnation");
+        }
+        Failure keyFailure = validateImportedKeys(restore.getIdempotencyKeysList(), Limits.MAX_IMPORTED_KEYS);
+        if (keyFailure != null) {
+            return keyFailure;
         }
         long byteCount = restore.getResultsList().stream()
                 .mapToLong(result -> result.getKey().size() + result.getValue().size())

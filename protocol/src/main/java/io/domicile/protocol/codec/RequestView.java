@@ -386,6 +386,7 @@ public final class RequestView {
         return hasTransaction()
                 || (hasScan() && !scan.getReadsDuplicate())
                 || hasRestoreRecords()
+                || commandNumber == Request.IMPORT_KEYS_FIELD_NUMBER
                 || commandNumber == Request.PUT_HOLD_FIELD_NUMBER
                 || ((!idempotencyKey.isEmpty()
                                 || commandNumber == Request.REMOVE_HOLD_FIELD_NUMBER

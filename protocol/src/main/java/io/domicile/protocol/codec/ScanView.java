@@ -19,6 +19,7 @@ public final class ScanView {
     private boolean reverse;
     private boolean keysOnly;
     private boolean readsDuplicate;
+    private boolean includesIdempotencyKeys;
 
     public Slice getPrefix() {
         return prefix;
@@ -30,6 +31,10 @@ public final class ScanView {
 
     public boolean getReadsDuplicate() {
         return readsDuplicate;
+    }
+
+    public boolean getIncludesIdempotencyKeys() {
+        return includesIdempotencyKeys;
     }
 
     public int getLimit() {
@@ -69,6 +74,7 @@ public final class ScanView {
         isExport = false;
         limit = 0;
         readsDuplicate = false;
+        includesIdempotencyKeys = false;
         reverse = false;
         keysOnly = false;
     }
@@ -79,6 +85,8 @@ public final class ScanView {
             switch (tag) {
                 case (Scan.PREFIX_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> reader.readBytes(prefix);
                 case (Scan.READS_DUPLICATE_FIELD_NUMBER << 3) | VARINT -> readsDuplicate = reader.readBool();
+                case (Scan.INCLUDES_IDEMPOTENCY_KEYS_FIELD_NUMBER << 3) | VARINT ->
+                    includesIdempotencyKeys = reader.readBool();
                 case (Scan.LIMIT_FIELD_NUMBER << 3) | VARINT -> limit = (int) reader.readVarint();
                 case (Scan.REVERSE_FIELD_NUMBER << 3) | VARINT -> reverse = reader.readBool();
                 case (Scan.KEYS_ONLY_FIELD_NUMBER << 3) | VARINT -> keysOnly = reader.readBool();

@@ -106,8 +106,9 @@ class CustomerRestoreIT {
     @Test
     void retryOfPaymentAfterRestoreHasNoEffect() throws IOException {
         String line = createLine("eu:kept", "balance");
-        runRestore("eu:kept", line.replace("}", ", \"version\": " + paymentVersions.get("eu:kept") + "}"))
-                .requireSuccess();
+        String exportFields = ", \"version\": %d, \"digest\": \"%s\"}"
+                .formatted(paymentVersions.get("eu:kept"), connection.computeDigest("eu:kept"));
+        runRestore("eu:kept", line.replace("}", exportFields)).requireSuccess();
 
         sendPayment("eu:kept", "payment");
 

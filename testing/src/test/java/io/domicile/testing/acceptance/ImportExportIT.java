@@ -20,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -65,6 +67,37 @@ class ImportExportIT {
         assertThat(CLUSTER.runCommand(command).requireSuccess().stderr()).contains("resuming after line " + LINE_COUNT);
         assertThat(curl.getRecord("us:import", "00")).isEqualTo("changed");
         assertThat(curl.getRecord("us:import", "01")).isEqualTo("appended");
+    }
+
+    /** The keys need several lines, import requests and export pages. */
+    @Test
+    void exportsImportedIdempotencyKeysWithLastRecord() throws IOException {
+        List<String> keys = IntStream.range(0, 5_000)
+                .mapToObj(index -> "%0250d".formatted(index))
+                .toList();
+        Path file = Files.write(
+                directory.resolve("input.jsonl"),
+                List.of(
+                        "{\"customer\": \"us:keys\", \"key\": \"b\", \"value\": \"overridden\", \"idempotency_keys\": [\"%s\"]}"
+                                .formatted(String.join("\",\"", keys)),
+                        "{\"customer\": \"us:keys\", \"key\": \"a\", \"value\": \"1\"}",
+                        "{\"customer\": \"us:keys\", \"key\": \"b\", \"value\": \"2\"}"));
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+        List<String> lines = CLUSTER.runCommand("export", "us:keys")
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .toList();
+
+        assertThat(lines.get(0)).contains("\"key\":\"a\"").doesNotContain("idempotency_keys");
+        assertThat(lines.get(1)).contains("\"key\":\"b\",\"value\":\"2\"", "idempotency_keys", "digest");
+        assertThat(lines.subList(2, lines.size())).hasSize(2).noneMatch(line -> line.contains("\"key\""));
+        assertThat(Pattern.compile("\\d{250}")
+                        .matcher(String.join("", lines))
+                        .results()
+                        .map(MatchResult::group))
+                .isEqualTo(keys);
     }
 
     @Test

@@ -1,9 +1,7 @@
 package io.domicile.testing.acceptance;
 
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +11,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One jurisdiction with an agent recovers from copies, with all receipts and audit logs. Each test has its own customers. */
 class LostHistoryIT {
@@ -123,7 +120,6 @@ class LostHistoryIT {
 
     /** This is also the only way to keep the records of a customer who is quarantined as {@code ambiguous_erasure}. */
     @Test
-    @ExpectedToFail(value = "An export has no idempotency keys", withExceptions = KnownBugException.class)
     void exportAndImportKeepIdempotencyKeys() throws IOException {
         steps.openAccount("eu:exported");
         steps.sendPayment("eu:exported").requireStatus(200);
@@ -133,9 +129,27 @@ class LostHistoryIT {
         steps.runCommand("import " + file);
         assertThat(steps.findBalance("eu", "eu:imported")).contains(900L);
 
-        steps.sendPayment("eu:imported");
+        assertThat(steps.sendPaymentOnce("eu:imported").requireStatus(504).getField("detail"))
+                .contains("before an export");
 
-        Optional<Long> balance = steps.findBalance("eu", "eu:imported");
-        checkPromise(() -> assertThat(balance).as("the balance after the retry").contains(900L));
+        assertThat(steps.findBalance("eu", "eu:imported"))
+                .as("the balance after the retry")
+                .contains(900L);
+    }
+
+    @Test
+    void backupExportAndImportKeepIdempotencyKeys() throws IOException {
+        steps.openAccount("eu:backed-up");
+        steps.sendPayment("eu:backed-up").requireStatus(200);
+        steps.createRestorePoint();
+        Path file = Files.writeString(
+                steps.directory().resolve("renamed-backup.jsonl"),
+                steps.runCommand("backup export eu:backed-up").replace("eu:backed-up", "eu:from-backup"));
+        steps.runCommand("import " + file);
+
+        assertThat(steps.sendPaymentOnce("eu:from-backup").requireStatus(504).getField("detail"))
+                .contains("before an export");
+
+        assertThat(steps.findBalance("eu", "eu:from-backup")).contains(900L);
     }
 }

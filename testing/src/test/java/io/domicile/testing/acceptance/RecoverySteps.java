@@ -52,14 +52,16 @@ record RecoverySteps(ClusterExtension cluster, Path directory) {
 
     /** Withdraws 100 in {@code eu}, always with the same idempotency key. */
     Curl.Response sendPayment(String customerId) {
-        return createCurl("eu")
-                .sendRequest(
-                        "POST",
-                        customerId + "/transactions",
-                        "--header",
-                        "Idempotency-Key: payment",
-                        "--data",
-                        "{%s}".formatted(formatAddition(-100)));
+        return createCurl("eu").sendRequest("POST", customerId + "/transactions", createPaymentOptions());
+    }
+
+    /** Like {@link #sendPayment}, but returns a retryable error too. */
+    Curl.Response sendPaymentOnce(String customerId) {
+        return createCurl("eu").sendOnce("POST", customerId + "/transactions", createPaymentOptions());
+    }
+
+    private static String[] createPaymentOptions() {
+        return new String[] {"--header", "Idempotency-Key: payment", "--data", "{%s}".formatted(formatAddition(-100))};
     }
 
     /** Transfers 100 between two customers in {@code eu}, once per pair. */

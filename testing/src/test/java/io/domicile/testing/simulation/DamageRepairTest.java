@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -25,6 +26,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -321,9 +323,6 @@ class DamageRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A restore salvages keys only at the home replica",
-            withExceptions = KnownBugException.class)
     void restoreKeepsKeyThatOnlyTheOtherReplicasCanRead() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             String statement = "statement ".repeat(200);
@@ -344,36 +343,75 @@ class DamageRepairTest {
 
             Response repeat = script.await(script.startUnrecordedCall(write.build()));
 
-            KnownBugException.checkPromise(
-                    () -> assertThat(repeat.getTransaction().getVersion())
-                            .isEqualTo(firstResult.getTransaction().getVersion()));
+            assertThat(repeat.getTransaction().getVersion())
+                    .isEqualTo(firstResult.getTransaction().getVersion());
+        });
+    }
+
+    /** Each replica has lost another result, so none can prove that it has read all. */
+    @Test
+    void restoreJoinsKeysOfAllReplicas() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            List<String> statements = Stream.of("first ", "second ", "third ")
+                    .map(text -> text.repeat(2_000))
+                    .toList();
+            List<Request> writes = new ArrayList<>();
+            List<Long> versions = new ArrayList<>();
+            for (String statement : statements) {
+                script.write(EU, "read", statement);
+                writes.add(createKeyedRead(script, "payment-" + writes.size()));
+                versions.add(
+                        sendWrite(script, writes.getLast()).getTransaction().getVersion());
+            }
+            storeValue(script);
+            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
+            for (int region = 0; region < statements.size(); region++) {
+                damageText(
+                        script,
+                        script.getNode(EU, region),
+                        statements.get(region).substring(0, 200),
+                        false);
+            }
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            Request.Builder restore = createRestore(script);
+            assertThat(sendWrite(script, restore.build()).getFailure().getDetail())
+                    .contains("the damaged data may hold idempotency keys");
+            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+
+            assertThat(sendWrite(script, restore.build())).matches(Response::hasPlacement);
+
+            assertThat(writes)
+                    .map(write -> sendWrite(script, write).getTransaction().getVersion())
+                    .isEqualTo(versions);
         });
     }
 
     @Test
-    void restoreNeedsConsentToDropOldestSmallResults() {
-        restoreManySmallResults();
+    void restoreKeepsKeysOfOldestSmallResults() {
+        assertThat(restoreManySmallResults(10_000, "key-", /* exceedsLimit= */ false))
+                .isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "A restore keeps 8 MiB of results", withExceptions = KnownBugException.class)
-    void restoreKeepsKeysOfOldestSmallResults() {
-        KnownBugException.throwIf(restoreManySmallResults(), "the repeat of the oldest write has taken effect again");
+    void restoreNeedsConsentToDropOldestKeys() {
+        restoreManySmallResults(30_000, "k".repeat(250), /* exceedsLimit= */ true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restore keeps 8 MiB of keys", withExceptions = KnownBugException.class)
+    void restoreKeepsOldestOfManyKeys() {
+        KnownBugException.throwIf(
+                restoreManySmallResults(30_000, "k".repeat(250), /* exceedsLimit= */ true),
+                "the repeat of the oldest write has taken effect again");
     }
 
     /** Returns whether the repeat of the oldest write takes effect again. */
-    private static boolean restoreManySmallResults() {
+    private static boolean restoreManySmallResults(int writeCount, String keyPrefix, boolean exceedsLimit) {
         boolean[] isRepeated = {false};
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
-            script.write(EU, "read", "x".repeat(850));
-            List<Request> writes = IntStream.range(0, 10_000)
-                    .mapToObj(index -> {
-                        Request.Builder write = script.createPut("key", "value").toBuilder()
-                                .setIdempotencyKey(ByteString.copyFromUtf8("key-" + index));
-                        write.getTransactionBuilder()
-                                .mergeFrom(script.createGet("read").getTransaction());
-                        return write.build();
-                    })
+            script.write(EU, "read", "x".repeat(exceedsLimit ? 1 : 850));
+            List<Request> writes = IntStream.range(0, writeCount)
+                    .mapToObj(index -> createKeyedRead(script, keyPrefix + index))
                     .toList();
             ToLongFunction<Request> sendWrite = write -> script.await(script.startUnrecordedCall(write))
                     .getTransaction()
@@ -391,11 +429,11 @@ class DamageRepairTest {
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             Request.Builder restore = createRestore(script);
 
-            assertThat(script.await(script.startUnrecordedCall(restore.build()))
-                            .getFailure()
-                            .getDetail())
-                    .contains("exceed 8388608 bytes");
-            restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+            if (exceedsLimit) {
+                assertThat(sendWrite(script, restore.build()).getFailure().getDetail())
+                        .contains("exceed 8388608 bytes");
+                restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
+            }
             assertThat(script.await(script.startUnrecordedCall(restore.build())))
                     .matches(Response::hasPlacement);
 
@@ -404,6 +442,35 @@ class DamageRepairTest {
             isRepeated[0] = sendWrite.applyAsLong(writes.getFirst()) > newestVersion;
         });
         return isRepeated[0];
+    }
+
+    /** Returns a write whose result has the value of record "read". */
+    private static Request createKeyedRead(FaultScript script, String idempotencyKey) {
+        Request.Builder write =
+                script.createPut("key", "value").toBuilder().setIdempotencyKey(ByteString.copyFromUtf8(idempotencyKey));
+        write.getTransactionBuilder().mergeFrom(script.createGet("read").getTransaction());
+        return write.build();
+    }
+
+    private static Response sendWrite(FaultScript script, Request write) {
+        return script.await(script.startUnrecordedCall(write));
+    }
+
+    @Test
+    void restoreAddsKeysOfExportThatTheCustomerLacks() {
+        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+            long version =
+                    sendKeyedPut(script, "large", "kept").getTransaction().getVersion();
+
+            restoreFromExport(
+                    script,
+                    createExportPart(script, version).addIdempotencyKeys("kept").addIdempotencyKeys("lost"));
+
+            assertThat(sendKeyedPut(script, "large", "kept").getTransaction().getVersion())
+                    .isEqualTo(version);
+            assertThat(sendKeyedPut(script, "large", "lost").getFailure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        });
     }
 
     /** The export has only "large", and may or may not include the write of a record that it lacks. */
@@ -443,16 +510,15 @@ class DamageRepairTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An export does not name its cluster", withExceptions = KnownBugException.class)
     void restoreDistrustsLowVersionOfExportFromAnotherCluster() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             long foreignVersion =
                     sendKeyedPut(script, "other", "dropped").getTransaction().getVersion();
 
-            restoreFromExport(script, foreignVersion);
+            restoreFromExport(script, createExportPart(script, foreignVersion).setExportDigest(Digest.MIN.toString()));
 
             Response repeat = sendKeyedPut(script, "other", "dropped");
-            KnownBugException.checkPromise(() -> assertThat(repeat.hasFailure()).isTrue());
+            assertThat(repeat.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
     }
 
@@ -478,12 +544,22 @@ class DamageRepairTest {
                 .build()));
     }
 
+    private static RestoreRecords.Builder createExportPart(FaultScript script, long exportVersion) {
+        return RestoreRecords.newBuilder()
+                .setExportVersion(exportVersion)
+                .setExportDigest(script.customer.digest().toString());
+    }
+
     private static void restoreFromExport(FaultScript script, long exportVersion) {
+        restoreFromExport(script, createExportPart(script, exportVersion));
+    }
+
+    private static void restoreFromExport(FaultScript script, RestoreRecords.Builder exportFields) {
         storeValue(script);
         script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
         assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
         Request.Builder restore = createRestore(script);
-        restore.getRestoreRecordsBuilder().setExportVersion(exportVersion);
+        restore.getRestoreRecordsBuilder().mergeFrom(exportFields.build());
         assertThat(script.await(script.startUnrecordedCall(restore.build()))).matches(Response::hasPlacement);
     }
 

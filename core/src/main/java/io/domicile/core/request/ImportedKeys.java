@@ -1,0 +1,55 @@
+package io.domicile.core.request;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
+import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the idempotency keys of an export. The file may have been edited or imported in part, and a fingerprint depends on the
+ * customer id and the cluster. So such a key has no fingerprint, and answers every request with {@code outcome_unknown}.
+ */
+final class ImportedKeys {
+    private static final ByteString RESULT = StoredResult.newBuilder()
+            .setResponse(Failures.create(
+                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                            "an earlier attempt ran before an export of the customer; check the records")
+                    .build()
+                    .toByteString())
+            .build()
+            .toByteString();
+
+    private ImportedKeys() {}
+
+    /** Adds a result to {@code change} for each of {@code keys} whose record {@code reader} does not find. */
+    static void addResults(
+            List<String> keys,
+            Function<ByteString, @Nullable StoredRecord> reader,
+            long version,
+            long retentionMillis,
+            Change.Builder change) {
+        keys.stream()
+                .distinct()
+                .map(key -> SystemKeys.FIRST_RESULT.concat(ByteString.copyFromUtf8(key)))
+                .filter(key -> reader.apply(key) == null)
+                .forEach(key -> change.addMutations(StoredRecord.newBuilder()
+                        .setKey(key)
+                        .setValue(RESULT)
+                        .setVersion(version)
+                        .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + retentionMillis)));
+    }
+
+    /** Returns whether the stored result of an idempotency key lacks the fingerprint of its request. */
+    static boolean lacksFingerprint(Slice encodedResult) {
+        return encodedResult
+                .parseMessage(StoredResult.parser())
+                .getFingerprint()
+                .isEmpty();
+    }
+}
