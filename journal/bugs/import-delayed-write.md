@@ -17,7 +17,9 @@ has a concurrent writer, so its line is rejected and the rest of its batch is wr
 
 **Limit.** A model that tested the fix deleted the record after the second run. The condition "absent" then held again, and the delayed
 request created it. That is the documented effect of any write whose outcome is unknown. A deleted record has no version, so no
-condition can prevent it.
+condition can prevent it. A condition on the customer's version would fail at every concurrent batch or write. One on the key's deletion marker is not exact, because a
+replica drops its markers by itself and a copy has none. An exact one needs the version of the last deletion in every header, which was not built.
+`ConditionalPutsIT.delayedRequestOfInterruptedRunRevivesNoDeletedRecord` is expected to fail.
 
 **Test.** `ConditionalPutsIT.delayedRequestOfInterruptedRunOverwritesNothing`.
 

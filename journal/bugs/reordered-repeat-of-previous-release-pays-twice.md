@@ -17,7 +17,7 @@ The key is contents of the first customer. An attempt therefore carries it only 
 **Cost.** One more record lookup per later part. A declined keyed transaction takes one more round trip per later part, and ends as `outcome_unknown` if one of those is unavailable.
 A key that another party has used costs one aborted attempt, and beyond 128 MiB of hashing the transaction. None of this was timed. Release 0.4.0 ignores the new fields.
 
-**Limit.** A coordinator of 0.4.0 sends no lookup, and a leader of 0.4.0 makes none. Once the first customer has left, the others still have no trace of a key from 0.4.0, so
+**Limit.** A coordinator of 0.4.0 [sends no lookup](reordered-repeat-from-previous-release.md), and a leader of 0.4.0 makes none. Once the first customer has left, the others still have no trace of a key from 0.4.0, so
 `gatewayReplaysPaymentFromPreviousReleaseAfterPayerHasLeft` is still expected to fail.
 
 **Tests.** `TransactionKeyTest.refusesReorderedRepeatOfPaymentFromPreviousRelease`, `refusesEveryOrderOfThreePartsFromPreviousRelease` and `omitsKeyFromPartThatIsSentAfterResidenceWindow`.

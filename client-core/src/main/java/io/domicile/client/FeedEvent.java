@@ -60,8 +60,9 @@ public sealed interface FeedEvent {
     /**
      * One page of a customer's records as of {@code time}. The pages omit the records that a later change has written or deleted.
      *
-     * <p>A first page without a {@code customerId} has no records and time 0. It means that the customer cannot be read yet, for
-     * example during a quarantine, and that another snapshot or a departure follows.
+     * <p>A page without a {@code customerId} has no records and time 0. It means that the customer cannot be read yet, for
+     * example during a quarantine, and that another snapshot or a departure follows. For a damaged customer it is not a first page,
+     * because a reader that returns to an earlier cursor after the repair gets changes instead.
      *
      * @param isFirst everything that earlier events have said about the customer must be discarded
      * @param completeTime on the last page: the changes up to this time supply all omitted records; otherwise 0

@@ -51,13 +51,10 @@ public final class Digester {
 
     /** Returns a digest of one customer's idempotency key, which is equal for both spellings of the key. */
     public ByteString computeKeyDigest(String customerId, ByteString idempotencyKey) {
-        ByteString otherSpelling = IdempotencyKeys.findOtherSpelling(idempotencyKey);
-        ByteString bareKey =
-                otherSpelling != null && otherSpelling.size() < idempotencyKey.size() ? otherSpelling : idempotencyKey;
         mac.update(customerId.getBytes(StandardCharsets.UTF_8));
         mac.update(KEY_SEPARATOR);
         // The JDK would copy a buffer into an array that it keeps.
-        mac.update(bareKey.toByteArray());
+        mac.update(IdempotencyKeys.getBareKey(idempotencyKey).toByteArray());
         return ByteString.copyFrom(mac.doFinal(), 0, Limits.KEY_DIGEST_BYTES);
     }
 

@@ -3,6 +3,8 @@ package io.domicile.protocol;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,26 @@ public final class IdempotencyKeys {
         byte[] spelling = new byte[computeMaxSpellingBytes(key.size())];
         int length = writeOtherSpelling(key.toByteArray(), 0, key.size(), spelling, 0);
         return length < 0 ? null : ByteString.copyFrom(spelling, 0, length);
+    }
+
+    /** Returns the shorter spelling of {@code key}. */
+    public static ByteString getBareKey(ByteString key) {
+        ByteString otherSpelling = findOtherSpelling(key);
+        return otherSpelling != null && otherSpelling.size() < key.size() ? otherSpelling : key;
+    }
+
+    /**
+     * Returns the marker of one customer in a transaction of two parts. {@code fingerprint} is that of the order in which the customer is
+     * first. It is a keyed hash, so the marker reveals nothing of {@code key}.
+     */
+    public static ByteString computePairMarker(ByteString key, ByteString fingerprint) {
+        try {
+            MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+            byte[] hash = sha256.digest(fingerprint.concat(getBareKey(key)).toByteArray());
+            return ByteString.copyFrom(hash, 0, Limits.KEY_DIGEST_BYTES);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
     }
 
     /** Returns whether the ISO-8859-1 bytes of {@code key}, which HTTP libraries send in a header, are the UTF-8 of another key. */

@@ -605,7 +605,7 @@ final class CoordinatedTransaction<T> {
         TransactionPart fields = step.setId(id)
                 .setPartCount(transaction.writingPartCount)
                 .setFingerprint(index == 0 ? transaction.fingerprint : ByteString.EMPTY)
-                .setMarker(transaction.marker)
+                .setMarker(transaction.getMarker(index))
                 .build();
         ProtoWriter writer = new ProtoWriter(part.request().getLength() + 2 * fields.getSerializedSize());
         writer.writeRawBytes(part.request());

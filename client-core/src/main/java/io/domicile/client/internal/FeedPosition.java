@@ -99,6 +99,11 @@ public final class FeedPosition {
     /** Advances past {@code page}, which answers the request of the current partition. */
     void passPage(Topology topology, ChangePage page) {
         FeedWindow window = page.getWindow();
+        if (cursor.getResolvedTime() == 0 && fromTimes[cursor.getNextOffset()] == 0) {
+            // The first snapshots lack records until then.
+            page.getEventsList()
+                    .forEach(event -> cursor.setStartTime(Math.max(cursor.getStartTime(), event.getCompleteTime())));
+        }
         if (!page.getEndsWindow()) {
             cursor.setWindow(window);
             return;

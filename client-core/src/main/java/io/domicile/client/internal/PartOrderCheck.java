@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Transaction;
 import io.domicile.protocol.wire.TransactionPart;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,17 @@ final class PartOrderCheck {
             "this customer has used the idempotency key, and the transaction is too large to rule out that it did so for"
                     + " the same parts in another order");
 
+    private static final Failure UNCOMPARED_ORDERS = Requests.createFailure(
+            FailureCode.FAILURE_CODE_UNAVAILABLE,
+            "this customer has used the idempotency key, and its present leader cannot compare the orders of the parts");
+
+    /** The customer has no other order, or is absent, or its leader is of release 0.4.0, which refuses the step as invalid. */
+    private static final Set<FailureCode> SKIPPED_CODES = Set.of(
+            NO_OTHER_ORDER.getCode(),
+            FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
+            FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
+            FailureCode.FAILURE_CODE_INVALID_ARGUMENT);
+
     /** A part needs an operation, which a step with a failure does not evaluate. */
     private static final Transaction PLACEHOLDER = Transaction.newBuilder()
             .addOperations(Operation.newBuilder().setKey(ByteString.copyFromUtf8("-")))
@@ -40,7 +52,7 @@ final class PartOrderCheck {
     private final long startNanos;
     private final Consumer<@Nullable Failure> listener;
 
-    /** {@code listener} gets a mismatch, a transient failure, or null if no resident has the transaction. */
+    /** {@code listener} gets a mismatch, the failure of a lookup, or null if no resident has the transaction. */
     PartOrderCheck(
             TransactionCoordinator<?> coordinator,
             TransactionParts transaction,
@@ -103,12 +115,12 @@ final class PartOrderCheck {
             } else {
                 checkPart(index, transaction.computeReorderedFingerprints(index));
             }
-        } else if (answer.getCode() == FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH
-                || CoordinatedTransaction.isTransient(answer)) {
-            listener.accept(TransactionParts.addPartIndex(answer, index));
-        } else {
-            // That includes an absent customer, and a node of release 0.4.0, which refuses the step as invalid.
+        } else if (answer.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT && !fingerprints.isEmpty()) {
+            listener.accept(TransactionParts.addPartIndex(UNCOMPARED_ORDERS, index));
+        } else if (SKIPPED_CODES.contains(answer.getCode())) {
             checkPart(index + 1, List.of());
+        } else {
+            listener.accept(TransactionParts.addPartIndex(answer, index));
         }
     }
 }

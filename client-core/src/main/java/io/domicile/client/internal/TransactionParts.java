@@ -3,6 +3,7 @@ package io.domicile.client.internal;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Digester;
+import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -36,8 +37,10 @@ public final class TransactionParts {
     /** Empty without an idempotency key. */
     final ByteString fingerprint;
 
-    /** Empty unless the transaction writes with an idempotency key. */
+    /** That of the first part. Empty unless the transaction writes with an idempotency key. */
     final ByteString marker;
+
+    private final ByteString laterPartMarker;
 
     final ByteString idempotencyKey;
 
@@ -75,9 +78,22 @@ public final class TransactionParts {
         writingPartCount = writingCount;
         // The first customer stores it, so it must reveal nothing of the others' contents without the secret.
         fingerprint = idempotencyKey.isEmpty() ? ByteString.EMPTY : computeFingerprint(commands, digester);
-        marker = idempotencyKey.isEmpty() || writingCount == 0
-                ? ByteString.EMPTY
-                : computeMarker(idempotencyKey, commands, digester);
+        if (idempotencyKey.isEmpty() || writingCount == 0) {
+            marker = ByteString.EMPTY;
+            laterPartMarker = marker;
+        } else if (commands.size() == 2) {
+            marker = IdempotencyKeys.computePairMarker(idempotencyKey, fingerprint);
+            laterPartMarker = IdempotencyKeys.computePairMarker(
+                    idempotencyKey, computeFingerprint(List.of(commands.get(1), commands.get(0)), digester));
+        } else {
+            marker = computeMarker(idempotencyKey, commands, digester);
+            laterPartMarker = marker;
+        }
+    }
+
+    /** A customer's marker does not depend on the order of the parts. */
+    ByteString getMarker(int partIndex) {
+        return partIndex == 0 || marker.isEmpty() ? marker : laterPartMarker;
     }
 
     /** Returns the fingerprint of each order of the parts that starts with the one at {@code firstIndex}. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each journal record names the time of its predecessor. While that chain is intact, the reader gets changes. Where it is
  * broken, the reader gets a snapshot as of a change in the window, so the chain continues from there. A snapshot omits the
  * records that later changes have written, and those changes complete it. If no such change is known, the snapshot is
- * <em>postponed</em>: the reader gets only an empty first page, and the next window finds the same break. A customer who is
+ * <em>postponed</em>: the reader gets only an empty page, and the next window finds the same break. A customer who is
  * damaged on every replica can become readable without a change, so the window lists it until its snapshot is complete.
  */
 final class PageWriter {
@@ -290,7 +290,10 @@ final class PageWriter {
     }
 
     private void postponeSnapshot() {
-        addEvent(createSnapshotEvent(0, 0).setFirst(true));
+        // A repair breaks no chain, so no snapshot would follow for a reader that repeats this page from its earlier
+        // cursor.
+        boolean discardsCopy = isForBackup || !customers.isDamaged(digest);
+        addEvent(createSnapshotEvent(0, 0).setFirst(discardsCopy));
         window.setNextMinEndTime(Math.max(window.getNextMinEndTime(), header.getCommitTime()));
     }
 

@@ -233,10 +233,10 @@ public final class Export implements ChangeObserver {
         RecordStore.ScannedSlice slice =
                 customers.getStore().scanSlice(digest, fromKey, minVersion, maxBytes, limitedVisitor);
         ByteString endKey = limitScanPosition(slice.nextKey());
-        return SystemKeys.FIRST_RESULT.equals(endKey)
-                        && !endKey.equals(slice.nextKey())
+        return Objects.equals(endKey, SystemKeys.FIRST_RESULT)
+                        && !Objects.equals(endKey, slice.nextKey())
                         && slice.scannedBytes() < maxBytes
-                ? scanSlice(endKey, maxBytes - slice.scannedBytes(), visitor)
+                ? scanSlice(SystemKeys.FIRST_RESULT, maxBytes - slice.scannedBytes(), visitor)
                 : endKey;
     }
 

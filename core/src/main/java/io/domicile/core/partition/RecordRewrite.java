@@ -154,7 +154,14 @@ final class RecordRewrite implements ChangeObserver {
                                 .matches());
         boolean isWithoutGet = result.getHasNoGet() || result.getCommandChecksum() != 0;
         hasReadValue |= erasesReadNumbers && !isWithoutGet && mayHaveGet(response.getTransaction());
-        return (hasReadValue ? result.toBuilder().setResponse(PURGED_RESPONSE).build() : result).toByteString();
+        StoredResult.Builder kept = hasReadValue ? result.toBuilder().setResponse(PURGED_RESPONSE) : result.toBuilder();
+        if (erasesReadNumbers
+                && result.getCommandChecksum() != 0
+                && (response.hasTransaction() || response.hasFailure())) {
+            // The checksum would confirm a guess of a purged value.
+            kept.clearCommandChecksum().setHasNoGet(!result.getHasGet());
+        }
+        return kept.build().toByteString();
     }
 
     /** A sum has the version of its transaction. So has the value of a get only after a put, whose result has no value. */

@@ -173,7 +173,7 @@ final class Deduplicator {
                 reader.readRecord(restoresKey, record);
             }
             if (request.hasPart()) {
-                KeyMarkers.findMismatch(reader, request.getPart());
+                KeyMarkers.findMismatch(reader, request);
                 lookUpFirstKey(reader, request);
             }
         } finally {

@@ -1,8 +1,10 @@
 package io.domicile.core.request;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.core.transaction.PartExecutor;
+import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
@@ -40,11 +42,16 @@ final class KeyMarkers {
 
     private KeyMarkers() {}
 
-    /** Returns the failure of {@code part} if its transaction has already run in another order, or null. */
-    static @Nullable Failure findMismatch(RecordReader reader, TransactionPart part) {
+    /** Returns the failure of the request's part if its transaction has already run in another order, or null. */
+    static @Nullable Failure findMismatch(RecordReader reader, RequestView request) {
+        TransactionPart part = request.getPart();
+        // Release 0.4.0 sends no marker, but that of the first of two parts follows from its request.
+        ByteString expectedMarker = part.getMarker().isEmpty() && Deduplicator.usesKey(request)
+                ? IdempotencyKeys.computePairMarker(request.getIdempotencyKey().toByteString(), part.getFingerprint())
+                : part.getMarker();
         RecordView marker = new RecordView();
-        return !part.getMarker().isEmpty()
-                        && reader.readRecord(ResultKeys.encodeMarker(part.getMarker()), marker)
+        return !expectedMarker.isEmpty()
+                        && reader.readRecord(ResultKeys.encodeMarker(expectedMarker), marker)
                         && !marker.getValue().hasSameBytes(encodeValue(part))
                 ? REORDERED
                 : null;

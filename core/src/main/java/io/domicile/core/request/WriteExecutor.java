@@ -291,7 +291,7 @@ final class WriteExecutor {
             return;
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
-        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, part);
+        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, request);
         failure = failure != null ? failure : lookUpFirstKey(customer, request);
         Response.Builder replay = failure == null ? KeyMarkers.findReplay(customer::readLatestRecord, request) : null;
         if (replay != null) {

@@ -27,6 +27,7 @@ public final class SharedClusterOrderer implements ClassOrderer {
             BulkMoveIT.class,
             NodeCapacityIT.class,
             ConcurrentExportIT.class,
+            ProxiedKeyIT.class,
             KeepHomeIT.class,
             RolesIT.class,
             DocumentationIT.class);

@@ -18,7 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FeedConsistencyTest {
     /** The reader stores the events of a page, crashes before it stores the cursor, and resumes after the repair. */
     @Test
-    @ExpectedToFail(value = "Only the cursor lists a postponed snapshot", withExceptions = KnownBugException.class)
     void completesPostponedSnapshotForReaderThatRepeatsItsPage() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -34,10 +33,13 @@ class FeedConsistencyTest {
 
             events.addAll(readEvents(script, cursor));
 
-            KnownBugException.throwIf(
-                    events.stream().anyMatch(ChangeEvent::getFirst)
-                            && events.stream().noneMatch(ChangeEvent::getLast),
-                    "a snapshot has emptied the reader's copy, and has no last page");
+            assertThat(events.stream().anyMatch(ChangeEvent::getFirst)
+                            && events.stream().noneMatch(ChangeEvent::getLast))
+                    .as("a snapshot has emptied the reader's copy, and has no last page")
+                    .isFalse();
+            assertThat(events)
+                    .flatMap(ChangeEvent::getMutationsList)
+                    .anyMatch(record -> record.getValue().toStringUtf8().contains("new"));
         });
     }
 
@@ -64,9 +66,6 @@ class FeedConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A snapshot omits the records that were written after its time",
-            withExceptions = KnownBugException.class)
     void snapshotIsCompleteAtFirstCut() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -85,9 +84,33 @@ class FeedConsistencyTest {
             }
 
             long cutTime = cursor.getResolvedTime();
-            KnownBugException.checkPromise(() -> assertThat(events)
-                    .map(ChangeEvent::getCompleteTime)
-                    .allMatch(completeTime -> completeTime <= cutTime));
+            long startTime = cursor.getStartTime();
+            assertThat(startTime).isLessThanOrEqualTo(cutTime);
+            assertThat(events).map(ChangeEvent::getCompleteTime).allMatch(completeTime -> completeTime <= startTime);
+        });
+    }
+
+    /** The times between the two writes are cuts. */
+    @Test
+    @ExpectedToFail(
+            value = "A snapshot has only the newest state of each record",
+            withExceptions = KnownBugException.class)
+    void hasStateThatSnapshotAfterPurgeSpans() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, false);
+            script.write(EU, "key", "first");
+            ExpirySteps.purgeCustomer(script);
+            script.write(EU, "key", "second");
+            script.runForMillis(2_000);
+
+            List<String> values = readEvents(script, cursor).stream()
+                    .flatMap(event -> event.getMutationsList().stream())
+                    .map(record -> record.getValue().toStringUtf8())
+                    .toList();
+
+            assertThat(values).anyMatch(value -> value.contains("second"));
+            KnownBugException.checkPromise(() -> assertThat(values).anyMatch(value -> value.contains("first")));
         });
     }
 

@@ -115,7 +115,7 @@ final class FeedCopy {
                         : event.getFirst() ? "feed_snapshots" : "feed_snapshots_continued",
                 1);
         requireFeed(isPostponed || event.getTime() >= eventTime, "has a snapshot from before its last event");
-        if (event.getFirst()) {
+        if (event.getFirst() || isPostponed) {
             requireFeed(
                     isPostponed
                             || completeTime == INCOMPLETE

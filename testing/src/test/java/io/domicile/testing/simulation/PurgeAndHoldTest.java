@@ -5,9 +5,13 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.LegalHold;
@@ -17,14 +21,17 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.StoredResult;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +98,39 @@ class PurgeAndHoldTest {
     @Test
     void purgeErasesDeletedRecordAndKeepsTheRest() {
         purgeDeletedRecord();
+    }
+
+    @Test
+    void purgeErasesChecksumsOfTransactions() {
+        FaultScript.run(ShardSettings.DEFAULT, script -> {
+            // Concurrent requests have separate slots, so the purge's result does not replace all.
+            Stream.of("1234", "5678", "9012")
+                    .map(pin -> script.startUnrecordedCall(script.createPut("pin", pin)))
+                    .toList()
+                    .forEach(script::await);
+            assertThat(listTransactionResults(script)).anyMatch(result -> result.getCommandChecksum() != 0);
+
+            ExpirySteps.purgeCustomer(script);
+
+            assertThat(listTransactionResults(script))
+                    .isNotEmpty()
+                    .allMatch(result -> result.getCommandChecksum() == 0);
+        });
+    }
+
+    private static List<StoredResult> listTransactionResults(FaultScript script) {
+        List<StoredResult> results = new ArrayList<>();
+        script.getNode(EU, 0)
+                .findShard(0)
+                .store
+                .salvageRecords(script.customer.digest(), SystemKeys.FIRST_RESULT, record -> {
+                    if (ResultKeys.isResultKey(Slice.copyOf(record.getKey()))
+                            && StoredResults.decodeResponse(record).hasTransaction()) {
+                        results.add(Slice.copyOf(record.getValue()).parseMessage(StoredResult.parser()));
+                    }
+                    return true;
+                });
+        return results;
     }
 
     @Test

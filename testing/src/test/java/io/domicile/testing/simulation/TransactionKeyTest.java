@@ -9,7 +9,9 @@ import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.testing.KnownBugException;
 import java.time.Duration;
@@ -320,19 +322,69 @@ class TransactionKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A client of release 0.4.0 sends the key only with the first part",
-            withExceptions = KnownBugException.class)
     void reorderedRepeatFromPreviousReleasePaysOnce() {
         TransferScript.run(transfers -> {
             List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
             assertThat(transfers.transact("pay-1", parts).failure()).isNull();
             transfers.coordinator.omitsMarkers = true;
 
+            assertMismatch(transfers.transact("\"pay-1\"", parts.reversed()));
+
+            transfers.assertPaid(10);
+            assertThat(transfers.transact("pay-2", parts.reversed()).failure()).isNull();
+            transfers.assertPaid(20);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A client of release 0.4.0 sends the key only with the first part",
+            withExceptions = KnownBugException.class)
+    void bothOrdersFromPreviousReleasePayOnce() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
+            transfers.coordinator.omitsMarkers = true;
+            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+
             transfers.transact("pay-1", parts.reversed());
 
             long balance = transfers.readBalance(transfers.payee);
             KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(10));
+        });
+    }
+
+    /** The first call has emptied the payer's account, and its key is with the payee. */
+    @Test
+    void reportsNoDeclineWhileCustomerWithKeyIsDamaged() {
+        TransferScript.run(transfers -> {
+            long amount = TransferScript.INITIAL_BALANCE;
+            commitWithoutMarkers(
+                    transfers, List.of(createAdd(transfers.payee, amount), createAdd(transfers.payer, -amount)));
+            DamageRepairTest.markDamagedEverywhere(transfers.script);
+
+            Failure failure = transfers.pay(amount, "pay-1").failure();
+
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        });
+    }
+
+    @Test
+    void refusesEveryOrderOfImportedKey() {
+        TransferScript.run(transfers -> {
+            Request importRequest = transfers
+                    .payer
+                    .createRequest()
+                    .setImportKeys(ImportKeys.newBuilder().addIdempotencyKeys("pay-1"))
+                    .build();
+            assertThat(transfers.await(transfers.script.startUnrecordedCall(importRequest)))
+                    .matches(Response::hasPlacement);
+
+            Failure failure = transfers.pay(10, "pay-1").failure();
+
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertMismatch(transfers.transact(
+                    "pay-1", List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10))));
+            transfers.assertPaid(0);
         });
     }
 
