@@ -68,6 +68,7 @@ final class CoordinatedTransaction<T> {
             long ballot,
             boolean needsLinks,
             boolean isReadUndone,
+            boolean isDeclineReplayed,
             @Nullable Failure failure) {}
 
     private final TransactionCoordinator<T> coordinator;
@@ -378,7 +379,7 @@ final class CoordinatedTransaction<T> {
 
     /** Runs {@code nextStep} once no other order of the parts has run. If {@code isKeyUsed}, this call has had an effect. */
     private void checkOrder(Reply<T> reply, boolean isKeyUsed, Runnable nextStep) {
-        new PartOrderCheck(coordinator, transaction, startNanos, failure -> {
+        new PartOrderCheck(coordinator, transaction, startNanos, reply.isDeclineReplayed(), failure -> {
                     isOrderChecked = true;
                     if (failure == null) {
                         nextStep.run();
@@ -632,6 +633,7 @@ final class CoordinatedTransaction<T> {
                 response.getBallot(),
                 response.needsLinks(),
                 response.isReadUndone(),
+                response.isDeclineReplayed(),
                 response.hasFailure() ? TransactionParts.addPartIndex(response.getFailure(), index) : null);
     }
 

@@ -50,6 +50,10 @@ final class PartOrderCheck {
     private final TransactionCoordinator<?> coordinator;
     private final TransactionParts transaction;
     private final long startNanos;
+
+    /** The call repeats a decline. A decline in another order may be that of a later call, which must not replace this result. */
+    private final boolean ignoresDeclines;
+
     private final Consumer<@Nullable Failure> listener;
 
     /** {@code listener} gets a mismatch, the failure of a lookup, or null if no resident has the transaction. */
@@ -57,10 +61,12 @@ final class PartOrderCheck {
             TransactionCoordinator<?> coordinator,
             TransactionParts transaction,
             long startNanos,
+            boolean ignoresDeclines,
             Consumer<@Nullable Failure> listener) {
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.startNanos = startNanos;
+        this.ignoresDeclines = ignoresDeclines;
         this.listener = listener;
     }
 
@@ -92,7 +98,9 @@ final class PartOrderCheck {
                 .setTransaction(PLACEHOLDER)
                 .setPart(TransactionPart.newBuilder()
                         .setFailure(NO_OTHER_ORDER)
-                        .setKeyLookup(KeyLookup.newBuilder().addAllFingerprints(fingerprints)))
+                        .setKeyLookup(KeyLookup.newBuilder()
+                                .addAllFingerprints(fingerprints)
+                                .setIgnoresDeclines(ignoresDeclines)))
                 .build();
         StepCall call = new StepCall(
                 startNanos, (unused, response) -> handleAnswer(index, fingerprints, response.getFailure()));

@@ -42,6 +42,7 @@ public final class ResponseView {
     private long ballot;
     private boolean needsLinks;
     private boolean isReadUndone;
+    private boolean isDeclineReplayed;
     private int incarnation;
     private int resultNumber;
     private long version;
@@ -83,6 +84,7 @@ public final class ResponseView {
         ballot = 0;
         needsLinks = false;
         isReadUndone = false;
+        isDeclineReplayed = false;
         incarnation = 0;
         resultNumber = 0;
         version = 0;
@@ -142,6 +144,10 @@ public final class ResponseView {
 
     boolean needsLinks() {
         return needsLinks;
+    }
+
+    boolean isDeclineReplayed() {
+        return isDeclineReplayed;
     }
 
     boolean isReadUndone() {
@@ -206,6 +212,8 @@ public final class ResponseView {
             case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
             case (Response.BALLOT_FIELD_NUMBER << 3) | FIXED64 -> ballot = reader.readFixed64();
             case (Response.NEEDS_LINKS_FIELD_NUMBER << 3) | VARINT -> needsLinks = reader.readVarint() != 0;
+            case (Response.IS_DECLINE_REPLAYED_FIELD_NUMBER << 3) | VARINT ->
+                isDeclineReplayed = reader.readVarint() != 0;
             case (Response.IS_READ_UNDONE_FIELD_NUMBER << 3) | VARINT -> isReadUndone = reader.readVarint() != 0;
             case (Response.INCARNATION_FIELD_NUMBER << 3) | VARINT -> incarnation = (int) reader.readVarint();
             default -> {

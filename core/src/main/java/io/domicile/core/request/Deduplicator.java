@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.OwnedCustomer;
@@ -133,7 +134,11 @@ final class Deduplicator {
             // Only this command's own result from below level 2 may be revealed.
             return null;
         }
-        if (answer != null && answer.hasTransaction()) {
+        if (answer != null
+                && request.hasPart()
+                && answer.getFailure().getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED) {
+            return answer.setIsDeclineReplayed(true);
+        } else if (answer != null && answer.hasTransaction()) {
             Response.Builder refusal = RestoredKeys.findRefusal(customer::readLatestRecord, request, record);
             if (refusal != null) {
                 // The answer rests on the restores.
@@ -188,7 +193,12 @@ final class Deduplicator {
             return null;
         } else if (request.getFirstKey().isEmpty()) {
             return KeyMarkers.FIRST_KEY_OMITTED;
-        } else if (!readKeyedResult(reader, request.getFirstKey(), false)) {
+        } else if (!readKeyedResult(reader, request.getFirstKey(), false)
+                || (request.getPart().getKeyLookup().getIgnoresDeclines()
+                        && StoredResults.decodeResponse(record.toMessage())
+                                        .getFailure()
+                                        .getCode()
+                                == FailureCode.FAILURE_CODE_CONDITION_FAILED)) {
             return null;
         }
         List<ByteString> partFingerprints = request.getPart().getKeyLookup().getFingerprintsList();

@@ -468,7 +468,9 @@ class DamageRepairTest {
 
             assertThat(sendKeyedPut(script, "large", "kept").getTransaction().getVersion())
                     .isEqualTo(version);
-            assertThat(sendKeyedPut(script, "large", "lost").getFailure().getCode())
+            assertThat(sendKeyedPut(script, "large", "lost"))
+                    .matches(Response::hasFailure)
+                    .extracting(response -> response.getFailure().getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
     }
@@ -518,6 +520,7 @@ class DamageRepairTest {
             restoreFromExport(script, createExportPart(script, foreignVersion).setExportDigest(Digest.MIN.toString()));
 
             Response repeat = sendKeyedPut(script, "other", "dropped");
+            assertThat(repeat.hasFailure()).isTrue();
             assertThat(repeat.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });
     }

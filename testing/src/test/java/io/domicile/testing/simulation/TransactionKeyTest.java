@@ -132,6 +132,20 @@ class TransactionKeyTest {
         });
     }
 
+    /** The reordered call fails its own condition, which its first customer stores before the orders are compared. */
+    @Test
+    void replaysDeclineAfterReorderedRepeat() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, 10), createAdd(transfers.payee, -10));
+            Failure decline = transfers.transact("refund", parts).failure();
+            assertThat(decline.getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+            assertMismatch(transfers.transact("refund", parts.reversed()));
+
+            assertThat(transfers.transact("refund", parts).failure()).isEqualTo(decline);
+            transfers.assertPaid(0);
+        });
+    }
+
     @Test
     void commitsOneOfTwoConcurrentOrders() {
         TransferScript.run(transfers -> {
