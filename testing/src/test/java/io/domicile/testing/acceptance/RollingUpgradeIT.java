@@ -60,6 +60,7 @@ class RollingUpgradeIT {
             upgradeRegions(3);
             assertThat(CLUSTER.runForJson("upgrade", "status").required("obstacles"))
                     .isEmpty();
+            assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:before-")).isEmpty();
             // The previous release must read a map, a move, a purge and a repository that this one has written.
             CLUSTER.runCommand("cert", "revoke", "eu-1", "former-user", "--unlisted")
                     .requireSuccess();
@@ -93,6 +94,8 @@ class RollingUpgradeIT {
                     .contains("format_version 4", "no way back");
             CLUSTER.startAllNodes();
             checkFeatures(CURRENT, transfers);
+            assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:after-"))
+                    .containsExactly(FeatureProbe.Feature.values());
             CLUSTER.runCommand("jurisdiction", "add", "--topology", ukFile).requireSuccess();
         }
     }

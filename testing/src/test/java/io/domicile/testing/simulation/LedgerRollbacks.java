@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.client.internal.TransactionAuditor;
+import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -23,6 +24,7 @@ import java.util.SplittableRandom;
 final class LedgerRollbacks {
     private static final int SEED_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_REPEAT_COUNT = 2;
+    private static final int START_MILLIS = 300;
     private static final int STOP_MILLIS = 1_000;
 
     private final FaultScript script;
@@ -52,6 +54,8 @@ final class LedgerRollbacks {
         this.clusterSecret = clusterSecret;
         random = environment.createRandom("rollbacks");
         firstTime = workload.getTime();
+        LedgerWorkload.JURISDICTIONS.forEach(
+                jurisdiction -> cluster.getRecoveryOperator(jurisdiction).searchListener = this::nameListedCustomers);
     }
 
     /**
@@ -99,22 +103,40 @@ final class LedgerRollbacks {
                 node.replaceDevice(true);
             }
         }
-        recoverJurisdiction(jurisdiction, acceptLoss(jurisdiction, snapshotTime, false));
+        Runnable endLoss = acceptLoss(jurisdiction, snapshotTime, false);
+        cluster.listNodes(jurisdiction).forEach(SimulatedNode::release);
+        recoverJurisdiction(jurisdiction, endLoss);
     }
 
     /** Destroys all disks, and runs {@code backup seed} in at least one region, and {@code region recover}. */
     void seedJurisdiction(SimulatedBackupAgent agent) {
-        List<SimulatedNode> nodes = cluster.listNodes(agent.jurisdiction);
-        for (SimulatedNode node : nodes) {
-            node.holdDown(true);
-            node.replaceDevice(true);
-        }
+        wipeDisks(agent.jurisdiction);
         agent.healFaults();
         long time = drawTime(agent, Long.MAX_VALUE);
         environment.trace(TraceLevel.EVENTS, () -> "SEED of jurisdiction " + agent.jurisdiction + " at " + time);
         environment.addCount("ledger.seeds", 1);
         Runnable endLoss = acceptLoss(agent.jurisdiction, time, true);
         int regionMask = random.nextInt(1, 1 << Topology.REGION_COUNT);
+        seedRegions(agent, time, regionMask);
+        if (hasDifferentSeeds(agent.jurisdiction)) {
+            // The agent has changed its repository between two nodes' seeds. A second refusal fails the run.
+            environment.addCount("ledger.repeated_seeds", 1);
+            wipeDisks(agent.jurisdiction);
+            seedRegions(agent, time, regionMask);
+        }
+        recoverJurisdiction(agent.jurisdiction, endLoss);
+    }
+
+    private void wipeDisks(int jurisdiction) {
+        for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
+            node.holdDown(true);
+            node.replaceDevice(true);
+        }
+    }
+
+    /** Then starts all nodes. */
+    private void seedRegions(SimulatedBackupAgent agent, long time, int regionMask) {
+        List<SimulatedNode> nodes = cluster.listNodes(agent.jurisdiction);
         for (SimulatedNode node : nodes) {
             require(
                     (regionMask & (1 << node.machine.region)) == 0
@@ -122,7 +144,19 @@ final class LedgerRollbacks {
                     Invariant.LIVENESS,
                     () -> "the seed of " + node.machine + " does not end");
         }
-        recoverJurisdiction(agent.jurisdiction, endLoss);
+        nodes.forEach(SimulatedNode::release);
+    }
+
+    private boolean hasDifferentSeeds(int jurisdiction) {
+        script.runForMillis(START_MILLIS);
+        try {
+            RecoveryProcedure.requireRecoverable(
+                    cluster.maps.getTopology(),
+                    cluster.getRecoveryOperator(jurisdiction).listReports());
+            return false;
+        } catch (RecoveryProcedure.BlockedException e) {
+            return e.getMessage().contains("the same --at and --agent");
+        }
     }
 
     private Runnable acceptLoss(int jurisdiction, long time, boolean isSeed) {
@@ -134,11 +168,9 @@ final class LedgerRollbacks {
 
     private void recoverJurisdiction(int jurisdiction, Runnable endLoss) {
         RecoveryOperator operator = cluster.getRecoveryOperator(jurisdiction);
-        cluster.listNodes(jurisdiction).forEach(SimulatedNode::release);
         if (drawChance(random, 0.3)) {
             environment.events.scheduleMillis(random.nextInt(6_000), operator::interruptRun);
         }
-        operator.searchListener = this::nameListedCustomers;
         script.recoverJurisdiction(jurisdiction, endLoss);
     }
 

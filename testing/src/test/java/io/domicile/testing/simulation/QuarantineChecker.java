@@ -160,11 +160,12 @@ final class QuarantineChecker {
                         && getEvidence(key)
                                 .justifiesQuarantine(
                                         header, Arrays.stream(lossCounts).sum() > 1);
-            // The search of a jurisdiction in which the customer has lived quarantines it here too.
+            // A search visits each customer of whom its jurisdiction has a header, even that of an unfinished move to
+            // there.
             case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
-                lossCounts[jurisdiction] > 0
-                        || (Moves.getArrivalGeneration(header) > 0
-                                && Arrays.stream(lossCounts).sum() > 0);
+                IntStream.range(0, lossCounts.length)
+                        .anyMatch(each -> lossCounts[each] > 0
+                                && getEvidence(new Key(each, key.digest())).hasLocalHeader());
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
         };

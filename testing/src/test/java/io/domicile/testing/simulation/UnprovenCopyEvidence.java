@@ -51,6 +51,10 @@ final class UnprovenCopyEvidence {
         firstHeaders.putIfAbsent(Moves.getArrivalGeneration(header), header);
     }
 
+    boolean hasLocalHeader() {
+        return !firstHeaders.isEmpty();
+    }
+
     void observeForeignHeader(CustomerHeader header) {
         maxForeignVersion = Math.max(maxForeignVersion, header.getVersion());
         header.getPlacement().getMovesList().stream()
