@@ -12,7 +12,8 @@ audit log, or a refused node certificate on the border port. That certificate ca
 
 **Rejected.** A required list of all jurisdictions would also cover one that is down. It would break every recovery procedure of a cluster with one jurisdiction.
 
-**Limit.** Without files, a member that is down and that no other jurisdiction knows is still forgotten.
+**Open.** Without files, a member that is down and that no other jurisdiction knows is still forgotten (`UnwitnessedAgentIT`, expected to fail). Every disk, file and answer that the
+recovery can read is then the same as if the member had never been added, so no check can tell the two apart. The operator has already had to pass `--accept-lost-erasures`.
 
 **Tests.** `ForgottenAgentIT`, `ForgottenJurisdictionIT` and `RecoveryEvidenceTest.refusesAuditedHolderThatMapsLack`.
 

@@ -35,6 +35,8 @@ final class LostDisks {
         Map<Integer, List<Holder>> holders = groupByNode(reports, LostDisks::listKnownDisks);
         Map<Integer, List<Holder>> releasedDisks =
                 groupByNode(reports, status -> status.getRecovery().getReleasedDisksList());
+        Map<Integer, List<Holder>> uncommittedRetirements =
+                groupByNode(reports, status -> status.getRecovery().getUncommittedRetirementsList());
         List<Holder> lostDisks = new ArrayList<>();
         for (Topology.Node node : map.regions().stream()
                 .flatMap(region -> region.nodes().stream())
@@ -50,7 +52,8 @@ final class LostDisks {
                     .anyMatch(disk -> Objects.equals(currentDiskIds.get(node.id()), disk.getDiskId()));
             boolean areAllDisksKnown = isIntact(node, reports) || (!mayBeCopy && hasIntactPeer(node, map, reports));
             if (!hasKnownDisk || !areAllDisksKnown) {
-                long diskId = selectPlaceholderId(holders.getOrDefault(node.id(), List.of()));
+                long diskId = selectPlaceholderId(Stream.of(holders, uncommittedRetirements)
+                        .flatMap(disks -> disks.getOrDefault(node.id(), List.of()).stream()));
                 disksById.put(diskId, createHolder(node, diskId));
             }
             if (node.state() != Topology.NodeState.REMOVED) {
@@ -97,8 +100,8 @@ final class LostDisks {
     }
 
     /** Counts down from 0, since disk ids are positive. A retired placeholder does not cover the disks that came after it. */
-    private static long selectPlaceholderId(List<Holder> nodeHolders) {
-        return nodeHolders.stream()
+    private static long selectPlaceholderId(Stream<Holder> nodeHolders) {
+        return nodeHolders
                 .filter(holder -> holder.getRetired() && holder.getDiskId() <= 0)
                 .mapToLong(holder -> holder.getDiskId() - 1)
                 .min()

@@ -321,6 +321,11 @@ public final class RecoveryCoordinator {
                 .addAllUnknownNodeIds(listUnknownNodeIds())
                 .addAllPlans(incarnations.listPlans())
                 .addAllReleasedDisks(listReleasedDisks())
+                .addAllUncommittedRetirements(streamUncommittedDisks()
+                        .filter(HolderDisk::isRetired)
+                        .map(HolderDisk::toHolder)
+                        .distinct()
+                        .toList())
                 .addAllDroppedPartitions(incarnations.listDroppedPartitions())
                 .addAllWitnessedDiskIds(witnesses.getWitnessedDiskIds())
                 .setMapVersion(localShard.getJurisdiction().version())
@@ -332,13 +337,15 @@ public final class RecoveryCoordinator {
                 .build();
     }
 
+    /** Only an active group has uncommitted holders. */
+    private Stream<HolderDisk> streamUncommittedDisks() {
+        return partitions.getActiveGroups().stream()
+                .flatMap(RaftGroup::streamUncommittedHolders)
+                .map(HolderDisk::new);
+    }
+
     private List<Holder> listReleasedDisks() {
-        // Only an active group has uncommitted holders.
-        return Stream.concat(
-                        partitions.listHolderDisks().stream(),
-                        partitions.getActiveGroups().stream()
-                                .flatMap(RaftGroup::streamUncommittedHolders)
-                                .map(HolderDisk::new))
+        return Stream.concat(partitions.listHolderDisks().stream(), streamUncommittedDisks())
                 .filter(HolderDisk::isReleased)
                 .map(HolderDisk::toHolder)
                 .distinct()

@@ -28,18 +28,8 @@ class ForgottenAgentIT {
     @Test
     void moveIsDoneOnlyAfterAgentHasErased(@TempDir Path directory) throws IOException {
         RecoverySteps steps = new RecoverySteps(CLUSTER, directory);
-        steps.openAccount("eu:ada");
-        steps.runCommand("put eu:ada passport " + VALUE.getText());
-        steps.copyDisks("eu");
-        // Unlike 'local add-backup', this leaves the cluster.json of each node as it is.
-        steps.runCommand("backup add %s --region=eu-3 --host=127.0.0.1 --memory-mib=256 --port=%d"
-                .formatted(AGENT_NAME, LocalOptions.createOnFreePorts(1, false).basePort()));
-        CLUSTER.runLocal("restart", AGENT_NAME);
-        steps.createRestorePoint();
-        assertThat(hasAgentValue()).isTrue();
         // Only the map that us has stored shows the agent.
-        CLUSTER.runLocal("kill", AGENT_NAME);
-        steps.installCopies("eu");
+        installCopiesFromBeforeAgent(steps);
 
         assertThat(recoverWithEndpoints().stderr()).contains("nothing was changed", "--attest-absent " + AGENT_NAME);
 
@@ -52,30 +42,47 @@ class ForgottenAgentIT {
         CLUSTER.runLocal("restart", AGENT_NAME);
         RecoverySteps.listRetireCommands(ClusterExtension.MAPPER.readTree(
                         recoverWithEndpoints().requireSuccess().stdout()))
-                .forEach(command -> runWithEndpoints(command).requireSuccess());
+                .forEach(command -> runWithEndpoints(CLUSTER, command).requireSuccess());
         steps.createCurl("eu").moveCustomer("eu:ada", "us-1");
-        assertThat(hasAgentValue()).as("the agent has the value after the move").isFalse();
+        assertThat(hasAgentValue(CLUSTER))
+                .as("the agent has the value after the move")
+                .isFalse();
+    }
+
+    /** Leaves the agent stopped, with the value of {@code eu:ada}. */
+    static void installCopiesFromBeforeAgent(RecoverySteps steps) throws IOException {
+        steps.openAccount("eu:ada");
+        steps.runCommand("put eu:ada passport " + VALUE.getText());
+        steps.copyDisks("eu");
+        // Unlike 'local add-backup', this leaves the cluster.json of each node as it is.
+        steps.runCommand("backup add %s --region=eu-3 --host=127.0.0.1 --memory-mib=256 --port=%d"
+                .formatted(AGENT_NAME, LocalOptions.createOnFreePorts(1, false).basePort()));
+        steps.cluster().runLocal("restart", AGENT_NAME);
+        steps.createRestorePoint();
+        assertThat(hasAgentValue(steps.cluster())).isTrue();
+        steps.cluster().runLocal("kill", AGENT_NAME);
+        steps.installCopies("eu");
     }
 
     private static CommandResult recoverWithEndpoints() {
         return RecoverySteps.repeatWhileUnavailable(
-                () -> runWithEndpoints("region recover eu-1 --accept-data-loss --output=json"));
+                () -> runWithEndpoints(CLUSTER, "region recover eu-1 --accept-data-loss --output=json"));
     }
 
-    private static boolean hasAgentValue() throws IOException {
+    static boolean hasAgentValue(ClusterExtension cluster) throws IOException {
         return MarkerScanner.scanDirectory(
-                        CLUSTER.getDirectory().resolve("backups").resolve(AGENT_NAME))
+                        cluster.getDirectory().resolve("backups").resolve(AGENT_NAME))
                 .values()
                 .stream()
                 .anyMatch(markers -> markers.contains(VALUE));
     }
 
-    private static CommandResult runWithEndpoints(String commandLine) {
+    static CommandResult runWithEndpoints(ClusterExtension cluster, String commandLine) {
         List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
-        arguments.add("--endpoints=" + CLUSTER.getNodeField("eu-1", "endpoint"));
+        arguments.add("--endpoints=" + cluster.getNodeField("eu-1", "endpoint"));
         Stream.of("ca", "cert", "key")
                 .forEach(
-                        field -> arguments.add("--" + field + "=" + CLUSTER.getCredentialFile("eu-1", "admin", field)));
+                        field -> arguments.add("--" + field + "=" + cluster.getCredentialFile("eu-1", "admin", field)));
         return CommandResult.runInProcess(arguments.toArray(String[]::new));
     }
 }

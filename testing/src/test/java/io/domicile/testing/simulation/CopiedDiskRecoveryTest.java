@@ -41,6 +41,25 @@ class CopiedDiskRecoveryTest {
         });
     }
 
+    /** After the restart, the retirements of the first recovery's placeholders are above the stored commit index. */
+    @Test
+    void secondRecoveryReusesNoPlaceholderThatWasJustRetired() {
+        FaultScript.run(script -> {
+            List<SimulatedNode> nodes = script.cluster.listNodes(EU);
+            recoverFromCopies(script, nodes);
+            nodes.forEach(node -> node.getDevice().hasLiveOriginal = false);
+            script.runForMillis(1_000);
+            recoverFromCopies(script, nodes);
+
+            int attempt = startErasure(script, EU);
+            script.runForMillis(OBSERVATION_MILLIS);
+
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            nodes.forEach(node -> node.getDevice().hasLiveOriginal = false);
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void erasureWaitsForOriginalOfSingleCopy(boolean startsDuringCopy) {
