@@ -44,6 +44,12 @@ public final class BackupExporter {
             description = "Export the last state from before an unfinished move from the jurisdiction of --region.")
     private boolean isDeparted;
 
+    @Option(
+            names = "--before-recovery",
+            description =
+                    "Export the last state from before the last 'region recover', whatever its clocks have shown.")
+    private boolean precedesRecovery;
+
     private record Summary(long customerCount, long recordCount) {
         @Override
         public String toString() {
@@ -53,6 +59,10 @@ public final class BackupExporter {
 
     /** A failure leaves no file. */
     public void exportCustomers(Console console, ConnectionOptions connection) throws IOException {
+        CommandException.requireArgument(
+                !(isDeparted && precedesRecovery), "--departed and --before-recovery exclude each other");
+        BackupReader.DepartedStates presentStates =
+                precedesRecovery ? BackupReader.DepartedStates.BEFORE_RECOVERY : BackupReader.DepartedStates.EXACT;
         Set<String> customerIds = selection.readIds(console);
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, null);
                 Router router = connection.connectForContents(Role.ADMIN, TransferProgress::configureClient);
@@ -62,7 +72,7 @@ public final class BackupExporter {
                         selection.getAgentName(),
                         time,
                         false,
-                        isDeparted ? BackupReader.DepartedStates.LAST : BackupReader.DepartedStates.EXACT)) {
+                        isDeparted ? BackupReader.DepartedStates.LAST : presentStates)) {
             if (file != null) {
                 file.openFile();
             }

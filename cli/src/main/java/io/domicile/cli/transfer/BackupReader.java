@@ -54,7 +54,9 @@ class BackupReader implements AutoCloseable {
         /** That of the requested time. */
         EXACT,
         /** The last one up to the requested time, and no other state. */
-        LAST
+        LAST,
+        /** None. It reads the last state up to the requested time from before the last recovery. */
+        BEFORE_RECOVERY
     }
 
     private record Agent(BackupClient client, long time, RestoreAudit.Bounds bounds) {}
@@ -102,8 +104,10 @@ class BackupReader implements AutoCloseable {
     private State readState(DomicileClient client, String customerId, boolean includesSystemRecords) {
         Digest digest = client.computeDigest(customerId);
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
+        boolean precedesRecovery = departedStates == DepartedStates.BEFORE_RECOVERY;
         Iterator<BackupCustomer> parts = agent.client.readCustomers(BackupQuery.newBuilder()
-                .setTime(agent.time)
+                .setTime(precedesRecovery && time == null ? Long.MAX_VALUE : agent.time)
+                .setPrecedesRecovery(precedesRecovery)
                 .setIsWallTime(time != null)
                 .setDigestHigh(digest.high())
                 .setDigestLow(digest.low())
@@ -111,11 +115,13 @@ class BackupReader implements AutoCloseable {
                 .setLastDigestLow(digest.low())
                 .setCountsLaterWrites(countsLaterWrites)
                 .setIncludesSystemRecords(includesSystemRecords)
-                .setReadsDepartedHistory(departedStates != DepartedStates.NONE)
+                .setReadsDepartedHistory(departedStates != DepartedStates.NONE && !precedesRecovery)
                 .build());
         BackupCustomer first = parts.hasNext() ? parts.next() : BackupCustomer.getDefaultInstance();
         if (departedStates == DepartedStates.LAST) {
             requireDepartedState(agent, first, customerId);
+        } else if (precedesRecovery) {
+            requireStateBeforeRecovery(agent, first, customerId);
         } else {
             requireState(agent, first);
         }
@@ -181,6 +187,21 @@ class BackupReader implements AutoCloseable {
                     "backup agent %s has no state up to %s from before a move of the customer; --region must be in the move's source"
                             .formatted(agent.client.getName(), HybridTimes.formatTime(agent.time)));
         }
+        printStateTime(customer, customerId);
+    }
+
+    private void requireStateBeforeRecovery(Agent agent, BackupCustomer customer, String customerId) {
+        if (!customer.getPrecedesRecovery()) {
+            throw new DomicileException(
+                    ErrorCode.CUSTOMER_NOT_FOUND,
+                    "backup agent " + agent.client.getName() + " has no state of the customer from before a recovery");
+        } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER || customer.getNextTime() != 0) {
+            requireState(agent, customer);
+        }
+        printStateTime(customer, customerId);
+    }
+
+    private void printStateTime(BackupCustomer customer, String customerId) {
         console.printProgress("%s has its state of %s, and no later write"
                 .formatted(Console.escapeControlCharacters(customerId), HybridTimes.formatTime(customer.getTime())));
     }

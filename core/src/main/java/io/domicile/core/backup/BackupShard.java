@@ -190,7 +190,8 @@ public final class BackupShard {
         PartitionProgress progress = getDurableProgress(first);
         if (progress.getRestorePoint() == 0 || progress.getRestorePoint() < progress.getEarliestTime()) {
             throw new BackupException(FailureCode.FAILURE_CODE_UNAVAILABLE, "the first backup is not complete yet");
-        } else if (query.getTime() < progress.getEarliestTime() || query.getTime() > progress.getRestorePoint()) {
+        } else if (query.getTime() < progress.getEarliestTime()
+                || (query.getTime() > progress.getRestorePoint() && !query.getPrecedesRecovery())) {
             throw new BackupException(
                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
                     "time %s is outside the backup, which reaches from %s to %s"

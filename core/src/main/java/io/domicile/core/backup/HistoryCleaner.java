@@ -23,7 +23,7 @@ final class HistoryCleaner {
     private final Stamp start;
     private final Stamp horizon;
     private final long lastWriteTime;
-    private ByteString nextKey = Versions.WRITES;
+    private ByteString nextKey;
     private ByteString prefix = ByteString.EMPTY;
     private boolean hasPassedHorizon;
 
@@ -37,9 +37,12 @@ final class HistoryCleaner {
         this.repository = repository;
         this.digest = digest;
         this.lastWriteTime = lastWriteTime;
-        storeGeneration = repository.readHeader(digest).storeGeneration();
+        StoredHeader header = repository.readHeader(digest);
+        storeGeneration = header.storeGeneration();
         start = Stamp.forStart(chain);
         horizon = new Stamp(chain.getIncarnation(), horizonTime);
+        // A later recovery can have lost parts that the retained states have, so an audit must still list those.
+        nextKey = header.incarnation() > chain.getIncarnation() ? Versions.FIRST_RECORD : Versions.WRITES;
     }
 
     /** Returns null if the customer has nothing more to drop. {@code progress} is the durable one of its partition. */

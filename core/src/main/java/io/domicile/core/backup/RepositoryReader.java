@@ -215,8 +215,11 @@ final class RepositoryReader {
     }
 
     private ChainSelector.@Nullable Selection selectState(Digest digest, StoredHeader header) {
-        ChainSelector.Selection current =
-                ChainSelector.selectState(repository.readCurrentChains(digest, header), progress, query.getTime());
+        List<BackupChain> chains = repository.readCurrentChains(digest, header).stream()
+                .filter(chain -> !query.getPrecedesRecovery()
+                        || chain.getIncarnation() < progress.getPosition().getIncarnation())
+                .toList();
+        ChainSelector.Selection current = ChainSelector.selectState(chains, progress, query.getTime());
         if (!query.getReadsDepartedHistory() || !header.hasDepartedHistory()) {
             return current;
         }

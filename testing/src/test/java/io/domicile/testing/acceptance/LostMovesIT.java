@@ -129,6 +129,12 @@ class LostMovesIT {
     }
 
     @Test
+    void exportsLostWriteWithoutItsTime() {
+        assertThat(steps.runCommand("backup export eu:payer --region=eu-1 --before-recovery"))
+                .contains("\"value\":\"900\"");
+    }
+
+    @Test
     void restoreAbortsNoMoveSilently() {
         assertThat(restoreOutput).contains("move_in_progress", "move abort", "nothing was changed");
         assertThat(interruptedMoveState).isEqualTo("done");

@@ -10,6 +10,7 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.storage.disk.SimulatedDisk;
@@ -145,9 +146,6 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The recovery sets the restore point back before the write",
-            withExceptions = KnownBugException.class)
     void hasLostWriteThatWrongClocksDatedAfterRecovery() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -161,12 +159,15 @@ class BackupCoverageTest {
             LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
             script.runForMillis(10_000);
 
-            try {
-                checkValue(backups.readExactValues(EU, time), "lost");
-            } catch (BackupException e) {
-                assertThat(e).hasMessageContaining("is outside the backup");
-                checkValue(List.of(), "lost");
-            }
+            BackupQuery.Builder query = BackupQuery.newBuilder().setTime(time).setPrecedesRecovery(true);
+            BackupCustomer copy = backups.getAgent(EU).readCustomer(script.customer.digest(), query);
+            assertThat(copy.getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_EXACT);
+            assertThat(BackupTest.listValues(copy)).containsExactly("lost");
+            stepClocks(script, TimeUnit.MINUTES.toMillis(3));
+            backups.waitForRestorePoint(EU);
+            assertThat(backups.readExactValues(EU, time)).containsExactly("old");
+            assertThat(BackupTest.listValues(backups.getAgent(EU).readCustomer(script.customer.digest(), query)))
+                    .containsExactly("lost");
         });
     }
 

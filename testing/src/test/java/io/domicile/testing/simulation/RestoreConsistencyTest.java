@@ -60,6 +60,28 @@ class RestoreConsistencyTest {
         });
     }
 
+    /** The retention is one hour. At the end, it has the seed, and not the transfer. */
+    @Test
+    void namesCounterpartOfLostTransferFromBeforeRetention() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            transfers.call(EU, transfers.payee, TransferScript.createAdd(transfers.payee, 1));
+            passMinutes(backups, 50);
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, timeBefore);
+
+            passMinutes(backups, 20);
+            passMinutes(backups, 20);
+
+            assertThat(auditRestore(backups, timeAfter, transfers.payee))
+                    .singleElement()
+                    .asString()
+                    .endsWith("with " + transfers.payer.id());
+        });
+    }
+
     @Test
     void namesReaderOnlyIfItHasIdempotencyKey() {
         BackupScript.run(backups -> {
