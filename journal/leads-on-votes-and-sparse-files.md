@@ -23,5 +23,4 @@ the bound is time: within that second, a new process would have to start, wait 4
 A copy can make a file sparse. The only existing files that reach `reserveFile` are spare segments, and every open overwrites
 those, which allocates them. `SegmentStoreFileTest.openAllocatesSpareThatCopyHasMadeSparse` shows that.
 
-A log segment can stay sparse. A write into its hole on a full volume fails before the sync, so the node stops without having
-acknowledged it. `SparseLogTest` shows that an open leaves the holes. The stop follows from the code, and was not run.
+A log segment [could stay sparse](bugs/sparse-log-segments.md).

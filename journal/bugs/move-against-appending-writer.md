@@ -12,4 +12,8 @@ then handles them as a delta. Catch-up uses the same class.
 
 **Test.** `AppendingWriterTest`.
 
-**Cost.** An export also keeps the keys that change ahead of its scan in memory.
+**Memory.** The keys that changed during the scan then had no bound. They may now take a sixteenth of the checkpoint size. From half of that on, every second batch sends
+changed keys, and at the limit the customer's writes are `overloaded`. A full stream whose destination is silent for 10 s restarts, which frees them.
+`boundsMemoryOfKeysThatAreWrittenDuringScan` shows it.
+
+**Cost.** A writer that outpaces the border gets half of its bandwidth during the scan.

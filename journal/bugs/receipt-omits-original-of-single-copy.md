@@ -14,7 +14,19 @@ the holder sets of the replicas that the original had. A recovery replaces it by
 **Failed attempt.** The first fix added placeholders only for the other replicas in the map. A model that tested it showed three omissions: replicas that had left the node during the copy,
 groups that the copy led itself, and erasures that were waiting for the node. Leaders now check every live holder, and accept no release and finish no move before that.
 
-**Limit.** A copy with the same path and device number is not recognized, nor one whose original only 0.4.0 has used. A group gets the placeholder only once a node of 0.5.0 leads it.
+**Another machine.** Two machines often give their data volumes the same path and device number. The hash now includes the birth time of the volume's top directory
+(`TrustMarkerTest.copyOnOtherFileSystemWithSameDeviceNumberHasOtherLocation` failed without it). A file system without birth times gives its modification time, which can only add a needless placeholder.
+
+**Limit.** A group gets the placeholder only once a node of 0.5.0 leads it. Three copies remain unrecognized. Each gives the node and its peers the same files and messages as a harmless start in
+`erasureWaitsForNoOriginalWithoutCopyAtOtherLocation`, because whether an original survives is a fact about a disk that no node sees:
+
+| Copy | Harmless start with the same inputs |
+|---|---|
+| Untrusted, at the same location | A restore in place |
+| Trusted, at another location | A renamed directory, or a renumbered device |
+| Untrusted, without a stored location | A restore in place at the upgrade from 0.4.0 |
+
+So no rule can separate them. The only alternative stops all erasures after each of those starts, until an operator attests a disk that does not exist.
 
 **Tests.** `CopiedDiskRecoveryTest.erasureWaitsForOriginalOfSingleCopy` and `erasureWaitsForNoOriginalWithoutCopyAtOtherLocation`.
 

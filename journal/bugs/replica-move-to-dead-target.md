@@ -20,3 +20,6 @@ may erase (`leaderWithOlderMapDoesNotPromoteTargetOfRevertedMove`).
 **Test.** `RecoveryAfterNodeChangeTest.revertsMoveWhoseTargetIsRemoved`. The simulated operator no longer adds the third node.
 
 **Cost.** Replica ids are no longer consecutive.
+
+**A draining source.** The revert needed an active source, so a drain's move to a dead node stayed listed. Any live source now suffices
+(`DrainTest.dropsReplicaMoveWhoseTargetIsDead`). The check of reverts in `ModelCluster` had the same rule, and now accepts a draining source.

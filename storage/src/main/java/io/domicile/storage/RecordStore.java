@@ -375,6 +375,9 @@ public interface RecordStore extends AutoCloseable {
     /** Returns the fraction of its changes that the running checkpoint has written, or 1 if none is running. */
     double getCheckpointProgress();
 
+    /** Returns the number of the background step whose I/O is in progress, or 0. It stays the same while the volume hangs. */
+    long getExecutingStepNumber();
+
     /** Returns about how much more the store can write before {@link #hasCapacity} becomes false. */
     long getSpareBytes();
 

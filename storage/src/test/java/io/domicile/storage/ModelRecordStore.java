@@ -411,6 +411,11 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public long getExecutingStepNumber() {
+        return 0;
+    }
+
+    @Override
     public double getCheckpointProgress() {
         return 1;
     }

@@ -103,10 +103,13 @@ public final class Balancer {
         }
     }
 
-    /** Returns a partition whose target is down to a source of that move, if every possible target is such a source. */
+    /** Returns a partition whose target is down to a live source of that move, which may be draining, if there is no other target. */
     private void revertMove(int partition, int region) {
-        List<Integer> targetIds = listTargets(region);
-        if (!targetIds.isEmpty() && targetIds.stream().allMatch(targetId -> draft.isListed(partition, targetId))) {
+        int newestId = draft.getNewest(partition, region).id();
+        boolean hasLiveSource = draft.getReplicas(partition).stream()
+                .anyMatch(replica ->
+                        replica.region() == region && replica.id() != newestId && view.isLive(replica.nodeId()));
+        if (hasLiveSource && listTargets(region).stream().allMatch(targetId -> draft.isListed(partition, targetId))) {
             draft.removeNewest(partition, region);
         }
     }

@@ -141,7 +141,9 @@ public final class CatalogAgent {
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setNodeId(nodeId)
                 .setMonotonicMillis(getNowMillis())
-                .setUsableDiskBytes(host.getUsableDiskBytes())
+                // The host measures only the data volume, and a shard is also full if its log's volume is.
+                .setUsableDiskBytes(
+                        statuses.stream().anyMatch(ShardStatus::getDiskFull) ? 0 : host.getUsableDiskBytes())
                 .setBacklogMillis(statuses.stream()
                                 .mapToLong(status -> status.getCountersOrDefault(BACKLOG_COUNTER, 0))
                                 .sum()

@@ -48,6 +48,11 @@ final class Transfer {
     /** A destination that was rebuilt from one survivor can lack acknowledged chunks, and then never answers the next. */
     private static final long STREAM_TIMEOUT_MILLIS = 60_000;
 
+    /** The changed keys may take this fraction of {@link ShardSettings#checkpointBytes}. */
+    private static final int KEY_MEMORY_DIVISOR = 16;
+
+    private static final long MIN_KEY_MEMORY_BYTES = 64 << 10;
+
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
@@ -74,6 +79,9 @@ final class Transfer {
 
     private boolean finalChunkRead;
 
+    /** The last batch has interrupted the scan with changed keys. */
+    private boolean isScanInterrupted;
+
     /** The customer's version when the last batch was read. */
     private long batchVersion;
 
@@ -99,6 +107,7 @@ final class Transfer {
         this.readAhead = readAhead;
         stream = new StreamSender<>(clock, settings.chunkBytes(), settings.getMoveWindowBytes());
         stream.openStream(streamId);
+        export.setMaxMemoryBytes(getMaxKeyMemoryBytes());
     }
 
     String getDestination() {
@@ -203,7 +212,11 @@ final class Transfer {
 
     private boolean isOutgrown(long nowMillis) {
         return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
-                && export.getChangedBytes() - progressChangedBytes > getRoundBytes();
+                && (export.isFull() || export.getChangedBytes() - progressChangedBytes > getRoundBytes());
+    }
+
+    private long getMaxKeyMemoryBytes() {
+        return Math.max(MIN_KEY_MEMORY_BYTES, settings.checkpointBytes() / KEY_MEMORY_DIVISOR);
     }
 
     private boolean isFreezeDue(long nowMillis) {
@@ -230,7 +243,13 @@ final class Transfer {
     private void readBatch(HeaderView header, boolean frozen, ProtoWriter batch) {
         boolean readsDelta = export.isScanned();
         advanceDeltaRound();
-        readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes()));
+        // The scan keeps every second batch, so that it ends however fast the writer is.
+        isScanInterrupted = !readsDelta && !isScanInterrupted && export.getMemoryBytes() > getMaxKeyMemoryBytes() / 2;
+        if (isScanInterrupted) {
+            export.readChangedRecords(batch, stream.getBatchBytes());
+        } else {
+            readAhead.consumeBytes(export.readRecords(batch, stream.getBatchBytes()));
+        }
         roundReadBytes += readsDelta ? batch.getLength() : 0;
         batchVersion = header.getVersion();
         finalChunkRead = frozen && export.isComplete();

@@ -290,6 +290,13 @@ public final class Customers {
         return addObserver(digest, new ContentHash(this, digest, recordHasher, horizonMillis));
     }
 
+    /** See {@link Export#isFull}. */
+    boolean hasFullExport(long digestHigh, long digestLow) {
+        return observedCounts.containsKey(digestLow)
+                && listObservers(new Digest(digestHigh, digestLow)).stream()
+                        .anyMatch(observer -> observer instanceof Export export && export.isFull());
+    }
+
     void removeObserver(Digest digest, ChangeObserver observer) {
         List<ChangeObserver> open = observers.get(digest);
         if (open != null && open.remove(observer) && open.isEmpty()) {

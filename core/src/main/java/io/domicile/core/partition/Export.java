@@ -49,6 +49,7 @@ public final class Export implements ChangeObserver {
 
     private long changedBytes;
     private long memoryBytes;
+    private long maxMemoryBytes = Long.MAX_VALUE;
     private boolean omitsSystemKeys;
     private boolean omitsJournal;
     private boolean includesIdempotencyKeys;
@@ -93,6 +94,16 @@ public final class Export implements ChangeObserver {
     /** Makes the scan throw {@link ExpiredRecordException} at a deadline up to {@code cutoffMillis}, which may have no timer. */
     public void setExpiryCutoffMillis(long cutoffMillis) {
         expiryCutoffMillis = cutoffMillis;
+    }
+
+    /** Makes {@link #isFull} true from {@code byteCount} of changed keys on. */
+    public void setMaxMemoryBytes(long byteCount) {
+        maxMemoryBytes = byteCount;
+    }
+
+    /** Returns whether the customer's writes must be refused until changed keys have been read. */
+    public boolean isFull() {
+        return memoryBytes >= maxMemoryBytes;
     }
 
     /** Returns the approximate heap size of the changed keys. */

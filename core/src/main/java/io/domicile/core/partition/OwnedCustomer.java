@@ -356,6 +356,11 @@ public final class OwnedCustomer implements ExpiryContext {
         return getHeader().getSequence() == 0 && store.getIndexBytes() >= store.getIndexLimitBytes();
     }
 
+    /** Returns whether the copy of a move has no memory for further changed keys. */
+    public boolean hasFullExport() {
+        return customers.hasFullExport(digestHigh, digestLow);
+    }
+
     public boolean admitsErasure() {
         return admitsChange(LogPriority.ERASURE);
     }

@@ -51,6 +51,10 @@ final class PartitionStatus {
             Quorums.listVoters(group.getMembership()).forEach(voter -> status.addQuorumNodeIds(voter.getNodeId()));
         } else if (leader != null) {
             status.setLeaderRegion(leader.region()).setCaughtUp(group.isCaughtUpFollower());
+            if (group.isVoter()
+                    && partition.getReplicas().resolve(leader).peer().isReachable()) {
+                status.setReachableLeaderNodeId(leader.nodeId());
+            }
         }
         return status;
     }

@@ -535,6 +535,10 @@ final class WriteExecutor {
             // Its answer waits for no commit.
             return null;
         }
+        if (request.hasTransaction() && customer.hasFullExport() && !isReplay(customer, request)) {
+            return Failures.create(
+                    FailureCode.FAILURE_CODE_OVERLOADED, "the customer is written faster than its move copies it");
+        }
         if (customer.getLeader().isBlockedByStall()) {
             if (isReplay(customer, request)) {
                 return null;

@@ -30,6 +30,9 @@ public final class ShardHealth {
     /** The duration of one backlog from which writes count as stalled. It is below a leader's commit timeout. */
     private static final long STALLED_BACKLOG_MILLIS = 1_000;
 
+    /** The duration of one background step from which the store's volume counts as hung. A step transfers a few MiB. */
+    private static final long HUNG_STEP_MILLIS = 20_000;
+
     private static final long LOAD_SAMPLE_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
@@ -42,6 +45,8 @@ public final class ShardHealth {
     private final RefusedReports refusedReports = new RefusedReports();
     private long sampleStartMillis;
     private long sampledRequestCount;
+    private long sampledStepNumber;
+    private long stepMillis;
     private long backlogMillis;
     private long continuousBacklogMillis;
     private long lagExpiryMillis = Long.MIN_VALUE;
@@ -153,6 +158,9 @@ public final class ShardHealth {
     /** Updates {@link #hasSlowCheckpoints} and {@link #hasCheckpointHeadroom}. It is called every {@code tickMillis}. */
     public void sampleUnsavedChanges(long nowMillis, long tickMillis) {
         continuousBacklogMillis = isBacklogged() ? continuousBacklogMillis + tickMillis : 0;
+        long stepNumber = store.getExecutingStepNumber();
+        stepMillis = stepNumber != 0 && stepNumber == sampledStepNumber ? stepMillis + tickMillis : 0;
+        sampledStepNumber = stepNumber;
         if (isCheckpointLagging() || isBacklogged()) {
             backlogMillis += isBacklogged() ? tickMillis : 0;
             lagExpiryMillis = nowMillis + LAG_EXPIRY_MILLIS;
@@ -160,12 +168,16 @@ public final class ShardHealth {
         } else if (nowMillis >= lagExpiryMillis) {
             backlogMillis = 0;
         }
-        hasCheckpointHeadroom = nowMillis >= headroomStartMillis;
+        hasCheckpointHeadroom = nowMillis >= headroomStartMillis && !isStoreHung();
     }
 
-    /** Returns whether unsaved changes have recently kept this shard from accepting writes for seconds. */
+    private boolean isStoreHung() {
+        return stepMillis >= HUNG_STEP_MILLIS;
+    }
+
+    /** Returns whether unsaved changes have recently kept this shard from accepting writes for seconds, or its store hangs. */
     public boolean hasSlowCheckpoints() {
-        return backlogMillis >= SLOW_CHECKPOINT_MILLIS;
+        return backlogMillis >= SLOW_CHECKPOINT_MILLIS || isStoreHung();
     }
 
     /** Returns whether no checkpoint has lagged for {@link #MIN_HEADROOM_MILLIS}, or since the start. */
@@ -206,9 +218,9 @@ public final class ShardHealth {
         }
     }
 
-    /** Returns whether the loop or the disk has recently been far slower than that of a peer. The shard stays healthy. */
+    /** Returns whether the loop or the disk has recently been far slower than that of a peer, or the store hangs. The shard stays healthy. */
     public boolean isSlow() {
-        return slow;
+        return slow || isStoreHung();
     }
 
     public void setSlow(boolean isSlow) {

@@ -304,9 +304,11 @@ final class ModelCluster implements Clock {
                 .filter(node -> node.state() == NodeState.ACTIVE)
                 .map(Node::id)
                 .toList();
-        assertThat(activeIds)
+        assertThat(remainingReplicas)
                 .as("a reverted move has a live source")
-                .anyMatch(id -> listedIds.contains(id) && getDowntimeMillis(id) <= MAX_VIEW_LAG_MILLIS);
+                .anyMatch(replica -> replica.region() == target.region()
+                        && topology.getNode(replica.nodeId()).state() != NodeState.REMOVED
+                        && getDowntimeMillis(replica.nodeId()) <= MAX_VIEW_LAG_MILLIS);
         assertThat(activeIds)
                 .as("a reverted move has no other live target")
                 .noneMatch(id -> !listedIds.contains(id) && getUptimeMillis(id) > MAX_VIEW_LAG_MILLIS);

@@ -52,13 +52,17 @@ public record JurisdictionHealth(
         int quarantinedCustomerCount,
         List<NodeHealth> nodes) {
     private static final int MAJORITY = Topology.REGION_COUNT / 2 + 1;
-    private static final Executor CONFIRMATION_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    static final Executor CONFIRMATION_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
     /** One replica's belief about who leads its group. */
     private record Leadership(int partition, int home, long term, int leaderRegion) {}
 
     /** The status of one replica of a group that is neither recovering nor reconciling. */
-    private record Member(int nodeId, int region, GroupStatus group) {}
+    private record Member(int nodeId, int region, GroupStatus group) {
+        Leadership toLeadership() {
+            return new Leadership(group.getPartition(), group.getHome(), group.getTerm(), group.getLeaderRegion());
+        }
+    }
 
     /** Asks every shard of the client's jurisdiction. The client needs role operator. */
     public static CompletableFuture<JurisdictionHealth> fetch(DomicileClient client) {
@@ -103,7 +107,8 @@ public record JurisdictionHealth(
             }
         }
         List<Member> members = listMembers(topology, reports);
-        List<Leadership> allLeaderships = listConfirmedLeaderships(members);
+        List<Leadership> allLeaderships =
+                listConfirmedLeaderships(members, listMembersOfSilentLeaders(topology, reports));
         List<Leadership> leaderships = allLeaderships.stream()
                 .filter(each -> each.partition() != topology.getCatalogPartition())
                 .toList();
@@ -278,21 +283,53 @@ public record JurisdictionHealth(
                                 caughtUpReplicas.contains(List.of(group.getPartition(), group.getHome(), nodeId))));
     }
 
-    /** Followers may still name a dead leader, and a cut-off leader may still name itself, so both must agree. */
-    private static List<Leadership> listConfirmedLeaderships(List<Member> members) {
+    /**
+     * Returns whether a voter reaches a leader whose shard has no report. Either the link from the surveyor to that leader is cut, or it
+     * has stopped within the support time, which a later survey shows.
+     */
+    static boolean hasSilentLeader(Topology topology, List<ShardReport> reports) {
+        return !listMembersOfSilentLeaders(topology, reports).isEmpty();
+    }
+
+    private static List<Member> listMembersOfSilentLeaders(Topology topology, List<ShardReport> reports) {
+        Set<List<Integer>> answeredReplicas = listAnswers(topology, reports).stream()
+                .flatMap(answer -> answer.status().getGroupsList().stream()
+                        .map(group -> List.of(group.getPartition(), answer.nodeId())))
+                .collect(Collectors.toSet());
+        return listMembers(topology, reports).stream()
+                .filter(member -> member.group().hasReachableLeaderNodeId()
+                        && !answeredReplicas.contains(List.of(
+                                member.group().getPartition(), member.group().getReachableLeaderNodeId())))
+                .toList();
+    }
+
+    /**
+     * Followers may still name a dead leader, and a cut-off leader may still name itself, so both must agree. One of {@code
+     * relayingMembers} answers for itself and its leader.
+     */
+    private static List<Leadership> listConfirmedLeaderships(List<Member> members, List<Member> relayingMembers) {
+        Set<Leadership> relayed =
+                relayingMembers.stream().map(Member::toLeadership).collect(Collectors.toSet());
         Map<Leadership, List<Member>> supporters = members.stream()
                 .filter(member -> member.group().hasLeaderRegion())
-                .collect(Collectors.groupingBy(member -> new Leadership(
-                        member.group().getPartition(),
-                        member.group().getHome(),
-                        member.group().getTerm(),
-                        member.group().getLeaderRegion())));
+                .collect(Collectors.groupingBy(Member::toLeadership));
         return supporters.entrySet().stream()
-                .filter(entry ->
-                        entry.getValue().stream().map(Member::region).distinct().count() >= MAJORITY
+                .filter(entry -> relayed.contains(entry.getKey())
+                        || (entry.getValue().stream()
+                                                .map(Member::region)
+                                                .distinct()
+                                                .count()
+                                        >= MAJORITY
                                 && entry.getValue().stream()
-                                        .anyMatch(member -> member.group().getLeading()))
+                                        .anyMatch(member -> member.group().getLeading())))
                 .map(Map.Entry::getKey)
+                // During an election, the reports can confirm two terms of one group.
+                .collect(Collectors.toMap(
+                        each -> List.of(each.partition(), each.home()),
+                        each -> each,
+                        (first, second) -> first.term() > second.term() ? first : second))
+                .values()
+                .stream()
                 .toList();
     }
 }

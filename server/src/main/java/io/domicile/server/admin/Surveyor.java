@@ -30,9 +30,21 @@ public final class Surveyor {
         if (latestSurvey == null || latestSurvey.isDone()) {
             long timeMillis = System.currentTimeMillis();
             // The summary must not delay the client's I/O thread.
-            latestSurvey = client.getShardReports().thenApplyAsync(reports -> summarizeReports(timeMillis, reports));
+            latestSurvey = client.getShardReports()
+                    .thenApplyAsync(reports -> summarizeReports(timeMillis, reports))
+                    .thenCompose(this::confirmSilentLeaders);
         }
         return latestSurvey;
+    }
+
+    /** The followers of a leader that has just stopped forget it before the second survey. */
+    private CompletableFuture<Survey> confirmSilentLeaders(Survey survey) {
+        if (!JurisdictionHealth.hasSilentLeader(survey.topology(), survey.reports())) {
+            return CompletableFuture.completedFuture(survey);
+        }
+        return CompletableFuture.supplyAsync(System::currentTimeMillis, JurisdictionHealth.CONFIRMATION_EXECUTOR)
+                .thenCompose(timeMillis ->
+                        client.getShardReports().thenApplyAsync(reports -> summarizeReports(timeMillis, reports)));
     }
 
     Survey summarizeReports(long timeMillis, List<ShardReport> reports) {

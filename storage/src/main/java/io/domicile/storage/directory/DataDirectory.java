@@ -242,16 +242,31 @@ public final class DataDirectory implements AutoCloseable {
         return untrusted;
     }
 
-    /** Returns a nonzero hash of the paths and devices of the directories. */
+    /** Returns a nonzero hash of the paths, devices and file systems of the directories. */
     public long computeLocationId() {
         return runOperation(lock.getDataDirectory(), () -> {
             StringBuilder location = new StringBuilder();
             for (Path directory : lock.listDirectories()) {
-                location.append(Files.getAttribute(directory, "unix:dev")).append(directory.toRealPath());
+                Path realPath = directory.toRealPath();
+                location.append(Files.getAttribute(realPath, "unix:dev"))
+                        .append(realPath)
+                        .append(readVolumeCreationTime(realPath));
             }
             return UUID.nameUUIDFromBytes(location.toString().getBytes(StandardCharsets.UTF_8))
                     .getMostSignificantBits();
         });
+    }
+
+    /** Returns the birth time of the volume's top directory, since the volumes of two machines often have the same device number. */
+    private static Object readVolumeCreationTime(Path directory) throws IOException {
+        Object device = Files.getAttribute(directory, "unix:dev");
+        Path top = directory;
+        for (Path parent = top.getParent();
+                parent != null && Files.getAttribute(parent, "unix:dev").equals(device);
+                parent = parent.getParent()) {
+            top = parent;
+        }
+        return Files.getAttribute(top, "creationTime");
     }
 
     /** Returns the random disk id that stands for the original, if this process runs on a copy. */

@@ -23,6 +23,9 @@ public interface Disk {
      */
     boolean allocateFile(String name, long sizeBytes);
 
+    /** Reserves the blocks that a sparse copy of the file lacks, as far as the disk has space. The contents stay the same. */
+    default void allocateHoles(String name) {}
+
     /**
      * Does the same as {@link #allocateFile} for a positive size, but only reserves the blocks. The first sync of each
      * block then also writes metadata. If a crash precedes that, the block reads as zeros although the device holds data.

@@ -146,6 +146,22 @@ public final class FileDisk implements Disk {
         });
     }
 
+    @Override
+    public void allocateHoles(String name) {
+        Path path = directory.resolve(name);
+        try {
+            long sizeBytes = Files.size(path);
+            if (sizeBytes > 0) {
+                SystemCalls.reserveBlocks(path, sizeBytes);
+            }
+        } catch (IOException e) {
+            // A full XFS volume refuses this for a file without holes too, and a node must start on a full volume.
+            if (!SpaceErrors.isOutOfSpace(e)) {
+                throw describeFailure("allocate", path, e);
+            }
+        }
+    }
+
     private boolean extendFile(String name, long sizeBytes, Consumer<ChannelFile> extender) {
         Path path = directory.resolve(name);
         boolean existed = isPresent(path);

@@ -532,6 +532,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public long getExecutingStepNumber() {
+        return pipeline.getExecutingStepNumber();
+    }
+
+    @Override
     public double getCheckpointProgress() {
         return checkpointer.getProgress();
     }

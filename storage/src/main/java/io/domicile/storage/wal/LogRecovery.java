@@ -59,6 +59,8 @@ final class LogRecovery {
                 files.removeStaleSegment(offset);
             }
         }
+        // A write into a hole would fail on a full volume. The spare segments are needed first.
+        files.listSegments().reversed().forEach(files::allocateHoles);
         // This also syncs whatever a killed process wrote last.
         for (long offset = firstSegmentOffset; offset < manifest.endOffset(); offset += settings.segmentBytes()) {
             int lengthBytes = getListedBytes(manifest, offset);

@@ -73,6 +73,10 @@ final class SegmentFiles implements AutoCloseable {
         return true;
     }
 
+    void allocateHoles(long segmentOffset) {
+        disk.allocateHoles(getFileName(segmentOffset));
+    }
+
     void syncDirectory() {
         disk.syncDirectory();
     }

@@ -575,6 +575,38 @@ class TrustMarkerTest {
         }
     }
 
+    /** Like the data volumes of two machines, both file systems have the same mount point and device number. */
+    @Test
+    void copyOnOtherFileSystemWithSameDeviceNumberHasOtherLocation() throws Exception {
+        runShell("mkdir volume && truncate -s 64M image && (losetup --find --show image > device || true)");
+        String device = Files.readString(root.resolve("device")).strip();
+        assumeTrue(!device.isEmpty(), "This machine has no loop device");
+        String mountCommand = "mkfs.ext4 -q -F -I 256 " + device + " && mount " + device + " volume";
+        try {
+            runShell(mountCommand + " || true");
+            assumeTrue(Files.exists(root.resolve("volume/lost+found")), "This machine cannot mount the image");
+            path = root.resolve("volume/data");
+            DataDirectory.format(path, STAMP);
+            long originalLocationId = computeLocationId();
+            runShell("cp -a volume/data copy && rm -r volume/data && sleep 1 && cp -a copy volume/data");
+            assertThat(computeLocationId())
+                    .as("a copy that has replaced its original")
+                    .isEqualTo(originalLocationId);
+
+            runShell("umount volume && " + mountCommand + " && cp -a copy volume/data");
+
+            assertThat(computeLocationId()).isNotEqualTo(originalLocationId);
+        } finally {
+            runShell("umount --lazy volume; losetup --detach " + device);
+        }
+    }
+
+    private long computeLocationId() {
+        try (DataDirectory directory = DataDirectory.open(path, STAMP, false)) {
+            return directory.computeLocationId();
+        }
+    }
+
     /** Writes the marker as release 0.1.0 did. */
     private void writeLegacyMarker() throws Exception {
         runShell("rm -rf data/trust* data/anchor-*");

@@ -1,5 +1,6 @@
 package io.domicile.testing.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,14 +8,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.protocol.Topology;
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node of {@code eu-1} cannot connect to that of {@code eu-2}, and both reach that of {@code eu-3}. */
 class CutLinkStatusIT {
@@ -24,9 +23,6 @@ class CutLinkStatusIT {
     private static final int CATALOG_GROUP_COUNT = Topology.REGION_COUNT;
 
     @Test
-    @ExpectedToFail(
-            value = "A node relays requests, but not its survey of the shards",
-            withExceptions = KnownBugException.class)
     void reportsServingJurisdiction() throws IOException {
         Curl curl = new Curl(CLUSTER, "eu-1", "admin");
         new Curl(CLUSTER, "eu-2", "admin").createCustomer("eu:ada");
@@ -46,9 +42,10 @@ class CutLinkStatusIT {
         // After an election on a busy machine, no group may return to eu-2 while the link is cut.
         assumeTrue(hasSurvey, "eu-2 leads groups before and after a survey of eu-1");
 
-        KnownBugException.throwIf(
-                !health.get().required("serving").asBoolean(),
-                "eu-1 reports " + health.get().required("problems"));
+        assertThat(health.get().required("serving").asBoolean())
+                .as("eu-1 reports %s", health.get().required("problems"))
+                .isTrue();
+        assertThat(health.get().required("problems").toString()).contains("unreachable");
     }
 
     /** Makes the node of {@code region} dial a reserved port on which nothing listens. */

@@ -5,36 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.storage.disk.ShardThread;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SegmentedLog;
-import io.domicile.testing.KnownBugException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log on a full volume writes to its preallocated space, so a hole in that space stops the node. */
 class SparseLogTest {
     @Test
-    @ExpectedToFail(
-            value = "An open takes a segment of full size as allocated",
-            withExceptions = KnownBugException.class)
     void openAllocatesSegmentsThatCopyHasMadeSparse(@TempDir Path directory) throws IOException, InterruptedException {
         ShardThread shardThread = new ShardThread();
         Path original = Files.createDirectory(directory.resolve("original"));
         Path copy = directory.resolve("copy");
         SegmentedLog.format(shardThread.openDisk(original), LogSettings.DEFAULT);
-        SegmentedLog.open(shardThread.openDisk(original), LogSettings.DEFAULT).close();
+        try (SegmentedLog log = SegmentedLog.open(shardThread.openDisk(original), LogSettings.DEFAULT)) {
+            shardThread.runUntil(() -> {
+                log.flush();
+                return log.hasHeadroomFor(LogSettings.DEFAULT.headroomBytes());
+            });
+        }
         Process copier =
                 new ProcessBuilder("cp", "-r", "--sparse=always", original.toString(), copy.toString()).start();
         assertThat(copier.waitFor()).isZero();
+        assertThat(readAllocatedBytes(copy)).isLessThan(LogSettings.DEFAULT.segmentBytes());
 
         SegmentedLog.open(shardThread.openDisk(copy), LogSettings.DEFAULT).close();
 
         long allocatedBytes = readAllocatedBytes(copy);
-        KnownBugException.checkPromise(
-                () -> assertThat(allocatedBytes).isGreaterThanOrEqualTo(LogSettings.DEFAULT.reserveBytes()));
+        assertThat(allocatedBytes).isGreaterThanOrEqualTo(LogSettings.DEFAULT.reserveBytes());
     }
 
     private static long readAllocatedBytes(Path directory) throws IOException {

@@ -8,12 +8,10 @@ import io.domicile.core.partition.Export;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AppendingWriterTest {
     private static final int CHUNK_BYTES = 4_096;
@@ -44,31 +42,44 @@ class AppendingWriterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A move throttles its writer only after the scan", withExceptions = KnownBugException.class)
     void boundsMemoryOfKeysThatAreWrittenDuringScan() {
         long checkpointBytes = 500_000;
         FaultScript.run(FaultScript.createSettings(CHUNK_BYTES, checkpointBytes), script -> {
             IntStream.range(0, 200).forEach(index -> script.write(EU, "document/" + index, VALUE));
             script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
                     CHUNK_BYTES, (from, to) -> from.jurisdiction != to.jurisdiction));
-            script.startMove(EU, US);
+            int attempt = script.startMove(EU, US);
             script.runForMillis(2_000);
+            List<String> writtenKeys = new ArrayList<>();
 
             for (int batch = 0; batch < 40; batch++) {
                 Request.Builder write = script.customer.createRequest();
+                List<String> keys = new ArrayList<>();
                 for (int index = 0; index < 50; index++) {
                     String key = batch + "/" + index + "k".repeat(450);
+                    keys.add(key);
                     write.getTransactionBuilder()
                             .addOperations(script.createOperation(OperationType.OPERATION_TYPE_PUT, key));
                 }
-                ExpirySteps.sendRequest(script, write.build());
+                if (ExpirySteps.sendRequest(script, write.build()).hasTransaction()) {
+                    writtenKeys.addAll(keys);
+                }
             }
 
             long memoryBytes = HeapSearch.findInstance(script.getNode(EU, 0).findShard(0).shard, Export.class)
                     .map(Export::getMemoryBytes)
                     .orElse(0L);
             // The exports of clients get only a fraction of checkpointBytes.
-            KnownBugException.checkPromise(() -> assertThat(memoryBytes).isLessThan(checkpointBytes));
+            assertThat(memoryBytes).isPositive().isLessThan(checkpointBytes);
+            script.runForMillis(300_000);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(writtenKeys)
+                    .isNotEmpty()
+                    .allMatch(key -> script.await(script.startUnrecordedCall(US, script.createGet(key)))
+                                    .getTransaction()
+                                    .getResults(0)
+                                    .getVersion()
+                            > 0);
         });
     }
 

@@ -16,14 +16,12 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains the first node of a region onto a second one. */
 class DrainTest {
@@ -74,7 +72,6 @@ class DrainTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The balancer keeps a dead target in the map", withExceptions = KnownBugException.class)
     void dropsReplicaMoveWhoseTargetIsDead() {
         FaultScript.run(script -> {
             startDrain(script, 2);
@@ -85,7 +82,33 @@ class DrainTest {
 
             script.runForMillis(BalancerSettings.DEFAULT.deadNodeDelayMillis() + 30_000);
 
-            KnownBugException.throwIf(!isUnlisted(script, target), "the map lists replicas of the dead target");
+            assertThat(isUnlisted(script, target))
+                    .as("the map lists no replica of the dead target")
+                    .isTrue();
+            script.getNode(EU, 0).holdDown(/* losesPower= */ false);
+            script.runForMillis(5_000);
+            script.write(EU, "key", "new");
+        });
+    }
+
+    /** The simulated host reports free space, as a real one does if only the volume of the log is full. */
+    @Test
+    void startsNoReplicaOnNodeWithFullShard() {
+        FaultScript.run(script -> {
+            startDrain(script, 2);
+            script.waitUntil(() -> script.cluster.listNodes(EU).size() > Topology.REGION_COUNT);
+            SimulatedNode target = script.cluster.listNodes(EU).getLast();
+            script.waitUntil(target::isRunning);
+            script.runForMillis(300);
+            target.getDevice().disk.setCapacityBytes(0);
+
+            script.runForMillis(30_000);
+
+            assertThat(isUnlisted(script, target))
+                    .as("the map lists no replica of the full node")
+                    .isTrue();
+            target.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitUntil(() -> !isUnlisted(script, target));
         });
     }
 

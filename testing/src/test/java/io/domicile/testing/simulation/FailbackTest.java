@@ -3,7 +3,12 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.testing.KnownBugException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a restarted node gets its groups back. */
 class FailbackTest {
@@ -16,6 +21,29 @@ class FailbackTest {
             script.runForMillis(3_000);
 
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A leader hands a group only to a home that it reaches itself",
+            withExceptions = KnownBugException.class)
+    void nodeTakesItsGroupsFromLeaderBehindCutLink() {
+        FaultScript.run(script -> {
+            SimulatedNode home = script.getNode(EU, 0);
+            home.holdDown(/* losesPower= */ false);
+            script.runForMillis(3_000);
+            SimulatedNode leader = Collections.max(
+                    script.cluster.listNodes(EU).subList(1, 3), Comparator.comparingLong(script::countLedGroups));
+            Set<Machine> ends = Set.of(home.machine, leader.machine);
+            script.cutLinks((from, to) -> ends.contains(from) && ends.contains(to));
+
+            home.release();
+            script.runForMillis(30_000);
+
+            script.write(EU, "key", "new");
+            KnownBugException.checkPromise(
+                    () -> assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT));
         });
     }
 

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.GroupStatus;
-import io.domicile.server.admin.JurisdictionHealth;
-import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A start holds the untruncated log in memory, so a slow store must not let it grow. */
 class LogSizeTest {
@@ -38,9 +35,6 @@ class LogSizeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A hung store is reported only once writes back up",
-            withExceptions = KnownBugException.class)
     void statusReportsHungStoreUnderLightLoad() {
         FaultScript.run(FaultScript.createSettings(ShardSettings.DEFAULT.chunkBytes(), CHECKPOINT_BYTES), script -> {
             assertThat(script.getHealth().listProblems()).isEmpty();
@@ -49,9 +43,21 @@ class LogSizeTest {
             IntStream.range(0, 20).forEach(index -> script.write(EU, "key" + index, "v".repeat(7_000)));
             script.runForMillis(120_000);
 
-            JurisdictionHealth health = script.getHealth();
-            KnownBugException.throwIf(
-                    health.survivesRegionLoss() && health.listProblems().isEmpty(), "status shows no problem");
+            assertThat(script.getHealth().listProblems()).contains(script.getNode(EU, 2).machine.name + " slow");
+        });
+    }
+
+    /** The balancer runs on the leader of the catalog's first group, and stores each map on that node's data volume. */
+    @Test
+    void nodeWithHungStoreHandsTheBalancerOver() {
+        FaultScript.run(script -> {
+            SimulatedNode node = script.getNode(EU, 0);
+            delayCheckpoints(node, Duration.ofMinutes(10));
+
+            script.write(EU, "key", "new");
+            script.runForMillis(120_000);
+
+            assertThat(script.countLedGroups(node)).isZero();
         });
     }
 

@@ -332,6 +332,11 @@ record ObservedStore(
     }
 
     @Override
+    public long getExecutingStepNumber() {
+        return delegate.getExecutingStepNumber();
+    }
+
+    @Override
     public double getCheckpointProgress() {
         return delegate.getCheckpointProgress();
     }

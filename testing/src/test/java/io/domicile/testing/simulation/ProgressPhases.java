@@ -105,8 +105,7 @@ final class ProgressPhases {
 
     /** Fills the disks of all nodes of a resident's jurisdiction, and erases it. */
     void runOnFullDisks() {
-        // A balancer can start a replica on a full node, which is a known issue.
-        if (residents.isEmpty() || cluster.scenario.membership().runsAgents()) {
+        if (residents.isEmpty()) {
             return;
         }
         Customer customer = residents.getFirst();
@@ -124,9 +123,14 @@ final class ProgressPhases {
                 .getLatestHeader(jurisdiction)
                 .getPlacement()
                 .getHome();
-        environment.events.scheduleMillis(
-                TIMEOUT_MILLIS / 3,
-                () -> enlargeDisksIfReplicaLags(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer));
+        environment.events.scheduleMillis(TIMEOUT_MILLIS / 3, () -> {
+            if (hasLaggingReplica(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer)
+                    || exceedsPurgeReserve(jurisdiction, customer)) {
+                environment.addCount("progress.disks_enlarged", 1);
+                cluster.listNodes(jurisdiction)
+                        .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
+            }
+        });
         awaitMove("erasure_on_full_disks", customer, StartMove.newBuilder());
     }
 
@@ -134,7 +138,7 @@ final class ProgressPhases {
      * An erasure may wait for a full node that is behind, as it is once the two others have freed space and log ticks. The lag in
      * the group of {@code otherHome} shows that, because the erasure has no entry there.
      */
-    private void enlargeDisksIfReplicaLags(int jurisdiction, int otherHome, Customer customer) {
+    private boolean hasLaggingReplica(int jurisdiction, int otherHome, Customer customer) {
         int partition = cluster.maps.getTopology().getPartition(customer.digest());
         List<GroupStatus> groups = cluster.listNodes(jurisdiction).stream()
                 .flatMap(node -> node.getShards().stream())
@@ -143,11 +147,16 @@ final class ProgressPhases {
                 .toList();
         long appliedIndex =
                 groups.stream().mapToLong(GroupStatus::getAppliedIndex).max().orElseThrow();
-        if (groups.stream().anyMatch(group -> group.getLastIndex() < appliedIndex)) {
-            environment.addCount("progress.disks_enlarged", 1);
-            cluster.listNodes(jurisdiction)
-                    .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
-        }
+        return groups.stream().anyMatch(group -> group.getLastIndex() < appliedIndex);
+    }
+
+    /** A store keeps half a segment for tombstones. That is 8 MiB by default, but one header can exceed it with a drawn segment size. */
+    private boolean exceedsPurgeReserve(int jurisdiction, Customer customer) {
+        return cluster.monitor
+                        .getTracker(customer)
+                        .getLatestHeader(jurisdiction)
+                        .getSerializedSize()
+                > cluster.storeSettings.segmentBytes() / 2;
     }
 
     /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */

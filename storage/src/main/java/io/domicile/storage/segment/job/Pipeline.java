@@ -44,6 +44,8 @@ public final class Pipeline implements AutoCloseable {
     private final int stepBytes;
     private final int pacedStepBytes;
     private int lastJobIndex;
+    private long submittedStepCount;
+    private boolean isStepExecuting;
     private boolean busy;
     private boolean closed;
     private @Nullable Runnable stalledPublication;
@@ -91,6 +93,11 @@ public final class Pipeline implements AutoCloseable {
         }
     }
 
+    /** Returns the number of the step whose I/O is in progress, or 0. */
+    public long getExecutingStepNumber() {
+        return isStepExecuting ? submittedStepCount : 0;
+    }
+
     /** Returns whether the pipeline is still stalled. */
     public boolean resumeIfStalled() {
         Runnable publication = stalledPublication;
@@ -132,7 +139,10 @@ public final class Pipeline implements AutoCloseable {
         BackgroundWork kind = jobs.get(lastJobIndex).getKind();
         files.setWritebackBytes(isUrgent(kind) ? URGENT_WRITEBACK_BYTES : DiskFile.WRITEBACK_BYTES);
         long startByteCount = files.getWrittenBytes();
+        submittedStepCount++;
+        isStepExecuting = true;
         queue.submit(() -> executeStep(step), outcome -> {
+            isStepExecuting = false;
             scheduler.recordStep(
                     kind, Math.max(pacedStepBytes / STEP_DIVISOR, files.getWrittenBytes() - startByteCount));
             scheduler.deferAction(() -> completeStep(outcome));
