@@ -120,3 +120,17 @@ transaction across customers, no feed and no backup agent.
 
 CPU time is unchanged. The write tail may have risen: every run of 0.5.0 has a higher write p99 and p99.9 than both passing runs of 0.4.0. Three runs each cannot
 settle that. The failure of the first run was not explained.
+
+A second comparison has the fixes of restores, seeds and recoveries, and the client's smaller write buffers. The host withheld CPU time in half of its runs, and those failed.
+The output kept for a failed run lacks its count of violations.
+
+| Commit | CPU time withheld, s | Result | Misses | Shard µs per read, write | Write p99, ms | Write p99.9, ms | Read p99, ms | Longest write outage, ms |
+|---|---|---|---|---|---|---|---|---|
+| `a02a399a` | 1,803 | Failed | 1,852,322 | 5.8, 42.0 | 10,027 | 10,027 | 10,027 | 18,425 |
+| `d2547a55` | 289 | Failed | 0 | 5.9, 44.0 | 35.1 | 91.1 | 3.8 | 499 |
+| `a02a399a` | 2 | Passed | 0 | 4.1, 34.1 | 4.4 | 13.9 | 1.6 | 497 |
+| `d2547a55` | 1,917 | Failed | 0 | 6.1, 43.9 | 27.8 | 59.1 | 6.1 | 575 |
+| `a02a399a` | 117 | Passed | 0 | 4.7, 37.9 | 5.5 | 12.9 | 1.6 | 524 |
+| `d2547a55` | 2 | Passed | 0 | 4.4, 36.1 | 6.5 | 13.8 | 1.7 | 502 |
+
+Only one run of each commit had a quiet host. Between those two, a shard's time per operation rose by 6%, and the write p99 by 2.1 ms. One pair does not establish either.

@@ -190,14 +190,14 @@ public final class Connection {
         resetChannel(channel);
     }
 
-    /** Like {@link #close}, for any channel with a TLS handler. It must be called on the channel's event loop. */
+    /** Like {@link #close}, for any channel. It must be called on the channel's event loop. */
     @SuppressWarnings("FutureReturnValueIgnored") // The channel's handlers learn of the close.
     public static void resetChannel(Channel channel) {
         ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
-        if (channel.isActive() && tlsContext != null) {
+        if (channel.isActive()) {
             channel.config().setOption(ChannelOption.SO_LINGER, 0);
             // Starts below the TLS handler, which would first try to flush.
-            tlsContext.close();
+            (tlsContext != null ? tlsContext : channel).close();
         }
     }
 

@@ -3,6 +3,7 @@ package io.domicile.client.internal;
 import com.google.protobuf.ByteString;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.client.internal.TransactionParts.Part;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
@@ -66,6 +67,7 @@ final class CoordinatedTransaction<T> {
             T result,
             long partTime,
             long ballot,
+            long readDeadlineMillis,
             boolean needsLinks,
             boolean isReadUndone,
             boolean isDeclineReplayed,
@@ -78,6 +80,10 @@ final class CoordinatedTransaction<T> {
     private final int deciderIndex;
     private final long startNanos;
     private final long startTime;
+
+    /** The size of the responses to this attempt's parts. A prepare replicates its result too. */
+    private final AtomicInteger resultByteCount = new AtomicInteger();
+
     private TransactionId id = TransactionId.getDefaultInstance();
     private long attemptStartNanos;
     private long maxBackoffNanos;
@@ -107,6 +113,7 @@ final class CoordinatedTransaction<T> {
 
     void startAttempt() {
         attemptStartNanos = coordinator.clock.getMonotonicNanos();
+        resultByteCount.set(0);
         Part decider = transaction.parts.get(deciderIndex);
         coordinator.dispatcher.accept(new ResidenceCheck(
                 decider.digest(), decider.issuer(), startNanos, (call, response) -> {
@@ -205,6 +212,8 @@ final class CoordinatedTransaction<T> {
             long prepareTime = prepared.get(index).partTime();
             decide.setBallot(Math.min(decide.getBallot(), prepared.get(index).ballot()))
                     .setMaxPrepareTime(Math.max(decide.getMaxPrepareTime(), prepareTime))
+                    .setReadDeadlineMillis(Deadlines.selectEarlier(
+                            decide.getReadDeadlineMillis(), prepared.get(index).readDeadlineMillis()))
                     .addParticipantDigests(digest.high())
                     .addParticipantDigests(digest.low());
             results.add(prepared.get(index).result());
@@ -352,7 +361,8 @@ final class CoordinatedTransaction<T> {
     /** Returns how much longer the locks of the next attempt must last, if the size of the parts explains the duration of this one. */
     private int computeExtensionMillis() {
         long attemptMillis = TimeUnit.NANOSECONDS.toMillis(coordinator.clock.getMonotonicNanos() - attemptStartNanos);
-        long millis = Math.min(2 * attemptMillis, transaction.computeByteCount() / MIN_BYTES_PER_MILLISECOND);
+        long byteCount = transaction.computeByteCount() + resultByteCount.get();
+        long millis = Math.min(2 * attemptMillis, byteCount / MIN_BYTES_PER_MILLISECOND);
         return millis < Limits.MAX_INTENT_TIMEOUT_MILLIS
                 ? 0
                 : (int) Math.min(millis, Limits.MAX_INTENT_EXTENSION_MILLIS);
@@ -615,6 +625,7 @@ final class CoordinatedTransaction<T> {
             if (index == 0 && response.getResident()) {
                 firstKeyExpiryNanos = finished.sentNanos + ResidenceChecker.WINDOW_NANOS;
             }
+            resultByteCount.addAndGet(response.getByteCount());
             onReply.accept(decodeReply(index, finished, response));
         });
         if (fields.hasKeyLookup()) {
@@ -631,6 +642,7 @@ final class CoordinatedTransaction<T> {
                 coordinator.decoder.apply(call, response),
                 response.getPartTime(),
                 response.getBallot(),
+                response.getReadDeadlineMillis(),
                 response.needsLinks(),
                 response.isReadUndone(),
                 response.isDeclineReplayed(),

@@ -40,6 +40,7 @@ public final class ResponseView {
     private long clockReading;
     private long partTime;
     private long ballot;
+    private long readDeadlineMillis;
     private boolean needsLinks;
     private boolean isReadUndone;
     private boolean isDeclineReplayed;
@@ -82,6 +83,7 @@ public final class ResponseView {
         clockReading = 0;
         partTime = 0;
         ballot = 0;
+        readDeadlineMillis = 0;
         needsLinks = false;
         isReadUndone = false;
         isDeclineReplayed = false;
@@ -140,6 +142,14 @@ public final class ResponseView {
 
     long getBallot() {
         return Math.max(partTime, ballot);
+    }
+
+    long getReadDeadlineMillis() {
+        return readDeadlineMillis;
+    }
+
+    int getByteCount() {
+        return encoded.getLength();
     }
 
     boolean needsLinks() {
@@ -211,6 +221,7 @@ public final class ResponseView {
             case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
             case (Response.BALLOT_FIELD_NUMBER << 3) | FIXED64 -> ballot = reader.readFixed64();
+            case (Response.READ_DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> readDeadlineMillis = reader.readVarint();
             case (Response.NEEDS_LINKS_FIELD_NUMBER << 3) | VARINT -> needsLinks = reader.readVarint() != 0;
             case (Response.IS_DECLINE_REPLAYED_FIELD_NUMBER << 3) | VARINT ->
                 isDeclineReplayed = reader.readVarint() != 0;

@@ -89,15 +89,26 @@ public final class OwnedCustomer implements ExpiryContext {
         waitedMillis = newWaitedMillis;
     }
 
-    /**
-     * It is the time of the task's arrival, so that records which keep expiring
-     * cannot delay it for ever. The records of a quarantined customer do not expire.
-     */
+    /** The records of a quarantined customer do not expire. */
     @Override
     public long getExpiryCutoffMillis() {
         MedianClock clock = getMedianClock();
         long wallMillis = clock.isDecided() ? clock.getWallMillis() : clock.getUpperWallMillis();
-        return Customers.isServed(getPlacement()) ? wallMillis - waitedMillis : 0;
+        return Customers.isServed(getPlacement()) ? wallMillis : 0;
+    }
+
+    /**
+     * Returns the cutoff for a scan or an export: the earliest time since the task's arrival that no applied change follows. With the present
+     * time, records that keep expiring would delay the task for ever.
+     */
+    public long getScanCutoffMillis() {
+        long cutoffMillis = getExpiryCutoffMillis();
+        if (cutoffMillis == 0 || waitedMillis == 0) {
+            return cutoffMillis;
+        }
+        SteadyClock clock = customers.getSteadyClock();
+        return cutoffMillis
+                - Math.min(waitedMillis, clock.measureElapsedMillis(header.getClockReading(), clock.getReading()));
     }
 
     @Override

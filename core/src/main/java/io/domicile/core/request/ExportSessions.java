@@ -81,7 +81,7 @@ public final class ExportSessions {
      */
     void writePage(OwnedCustomer customer, RequestView request, boolean includesIdempotencyKeys, ProtoWriter response) {
         ExportCursor cursor = request.getScan().parseExportCursor();
-        long cutoffMillis = customer.getExpiryCutoffMillis();
+        long cutoffMillis = customer.getScanCutoffMillis();
         // Any page can be the last, whose version is that of the export.
         if (Deadlines.hasPassed(
                 Deadlines.decodeFirstDeadline(customer.getHeader().getFirstDeadlineMillis()), cutoffMillis)) {

@@ -73,7 +73,7 @@ final class ReadExecutor {
                         && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
                 exports.writePage(customer, request, includesKeys, response);
             } else if (!scanPage.tryWritePage(
-                    request, customer.getHeader().getVersion(), customer.getExpiryCutoffMillis(), response)) {
+                    request, customer.getHeader().getVersion(), customer.getScanCutoffMillis(), response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
                 return false;

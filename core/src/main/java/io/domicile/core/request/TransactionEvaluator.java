@@ -45,6 +45,7 @@ final class TransactionEvaluator {
     private long resultBytes;
     private long readByteCount;
     private long firstDeadlineMillis;
+    private long readDeadlineMillis;
 
     /**
      * Writes the result as a field of a {@link Response}, or else writes nothing and returns the failure. The caller
@@ -62,6 +63,7 @@ final class TransactionEvaluator {
             ProtoWriter response) {
         version = resultVersion;
         resultBytes = 0;
+        readDeadlineMillis = 0;
         firstDeadlineMillis = request.isWrite() ? customer.getFirstDeadlineMillis() : 0;
         long initialReadByteCount = readByteCount;
         int initialLength = response.getLength();
@@ -78,11 +80,11 @@ final class TransactionEvaluator {
             RecordView current =
                     operation.needsRecord() || firstDeadlineMillis != 0 ? findRecord(reader, operation.getKey()) : null;
             long expiry = current == null ? 0 : current.getExpiresAtMillis();
-            if (expiry != 0
-                    && operation.needsRecord()
-                    && findMutation(operation.getKey()) == null
-                    && Deadlines.hasPassed(Deadlines.decodeDeadline(expiry), customer.getExpiryCutoffMillis())) {
-                throw new ExpiredRecordException(List.of(operation.getKey().toByteString()));
+            if (expiry != 0 && operation.needsRecord() && findMutation(operation.getKey()) == null) {
+                readDeadlineMillis = Deadlines.selectEarlier(readDeadlineMillis, Deadlines.decodeDeadline(expiry));
+                if (Deadlines.hasPassed(Deadlines.decodeDeadline(expiry), customer.getExpiryCutoffMillis())) {
+                    throw new ExpiredRecordException(List.of(operation.getKey().toByteString()));
+                }
             }
             // The store's limit misses the values of this transaction and of pending ones.
             readByteCount += current == null || !operation.needsRecord()
@@ -126,6 +128,11 @@ final class TransactionEvaluator {
     /** Returns the header's {@code first_deadline_millis} after a successful evaluation of a write. */
     long getFirstDeadlineMillis() {
         return firstDeadlineMillis;
+    }
+
+    /** Returns the earliest deadline of the stored records on which the last evaluation depends, or 0. */
+    long getReadDeadlineMillis() {
+        return readDeadlineMillis;
     }
 
     /** Returns the number of mutations of a successful evaluation, at most one per key. */

@@ -361,6 +361,7 @@ final class WriteExecutor {
         }
         response.writeFixed64(Response.PART_TIME_FIELD_NUMBER, header.getCommitTime());
         response.writeFixed64(Response.BALLOT_FIELD_NUMBER, PartExecutor.getBallot(header));
+        response.writeVarint(Response.READ_DEADLINE_MILLIS_FIELD_NUMBER, evaluator.getReadDeadlineMillis());
         response.writeBool(Response.NEEDS_LINKS_FIELD_NUMBER, parts.needsLinks(part));
         encodeHeaderAndResult(customer, request, null, response);
         parts.finishChange(changeWriter, header, part, request.hasMutation());

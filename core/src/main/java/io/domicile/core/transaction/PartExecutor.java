@@ -6,6 +6,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -73,6 +74,8 @@ public final class PartExecutor {
             return createConflict(
                     "the locks of the other parts may have timed out",
                     Conflict.newBuilder().setMinPrepareTime(header.getCommitTime() - 1));
+        } else if (Deadlines.hasPassed(part.getDecide().getReadDeadlineMillis(), customer.getExpiryCutoffMillis())) {
+            return createConflict("a record that another part has read has expired", Conflict.newBuilder());
         }
         return null;
     }

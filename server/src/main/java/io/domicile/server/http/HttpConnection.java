@@ -57,6 +57,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Holds the request's body until the response exists, and then the response until it is written. */
     private final MemoryBudget.Account account;
 
+    private final MemoryBudget.Account inputAccount;
+
     /** The request whose body is arriving. */
     private @Nullable Exchange receiving;
 
@@ -103,6 +105,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.metrics = metrics;
         this.limitEntry = limits.addClient(channel, caller);
         this.account = limits.openAccount(channel, caller);
+        this.inputAccount = limits.openAccount(channel, caller);
         this.executor = new FairExecutor(executor, limits.transfers(), channel, account);
     }
 
@@ -111,6 +114,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (pipeline.get(InputGate.class) == null) {
             pipeline.addLast(new InputGate(false));
         }
+        pipeline.get(InputGate.class).setAccount(inputAccount);
         pipeline.addLast(
                 decoder,
                 new HttpResponseEncoder(),

@@ -1,5 +1,7 @@
 package io.domicile.server.http;
 
+import io.domicile.server.limits.MemoryBudget;
+import io.domicile.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -7,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back a connection's input, and its end, while a request executes. It precedes the TLS handler and passes one
@@ -19,12 +22,21 @@ final class InputGate extends ByteToMessageDecoder {
     private static final int MIN_RECORD_TYPE = 20;
     private static final int MAX_RECORD_TYPE = 23;
 
+    /** The connection limit bounds a buffer up to this size, which holds what one read can add. */
+    private static final int MAX_UNCHARGED_BYTES = 256 << 10;
+
     private final boolean hasTls;
+    private MemoryBudget.@Nullable Account account;
     private boolean isPaused;
     private boolean hasInputEnded;
 
     InputGate(boolean hasTls) {
         this.hasTls = hasTls;
+    }
+
+    /** Charges the held input to {@code newAccount}. After the caller's FIN, the transport reads all of it, even without auto-read. */
+    void setAccount(MemoryBudget.Account newAccount) {
+        account = newAccount;
     }
 
     void pauseInput() {
@@ -53,6 +65,26 @@ final class InputGate extends ByteToMessageDecoder {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        int initialBytes = actualReadableBytes();
+        super.channelRead(context, message);
+        if (account != null) {
+            int capacityBytes = internalBuffer().capacity();
+            account.recordTransfer(Math.max(0, initialBytes - actualReadableBytes()));
+            if (!account.tryResize(capacityBytes > MAX_UNCHARGED_BYTES ? capacityBytes : 0)) {
+                Connection.resetChannel(context.channel());
+            }
+        }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        if (account != null) {
+            account.close();
+        }
     }
 
     @Override

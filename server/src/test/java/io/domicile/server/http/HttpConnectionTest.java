@@ -85,6 +85,30 @@ class HttpConnectionTest {
         assertThat(channel.isOpen()).isTrue();
     }
 
+    /** After the caller's FIN, the transport reads all input, even without auto-read. */
+    @Test
+    void chargesPipelinedInputAndClosesBeyondBudget() {
+        String pipeline = GET.repeat((1 << 20) / GET.length());
+        sendText(GET);
+
+        sendText(pipeline);
+        assertThat(budget.getUsedBytes()).isGreaterThanOrEqualTo(pipeline.length() / 2);
+        for (long sentBytes = 0; sentBytes < BUDGET_BYTES && channel.isOpen(); sentBytes += pipeline.length()) {
+            sendText(pipeline);
+        }
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** These connections have no TLS, like those of {@code health_port}. */
+    @Test
+    void closesConnectionWithoutTlsBeyondLimit() {
+        new ConnectionLimit("probes", 0).addAnonymousChannel(channel);
+        channel.runPendingTasks();
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
     @Test
     void sendsDateAndCacheControlWithEveryStatus() {
         sendText(GET);

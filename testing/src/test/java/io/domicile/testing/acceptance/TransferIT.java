@@ -115,6 +115,26 @@ class TransferIT {
     }
 
     @Test
+    void relayContinuesAfterUnavailableJurisdiction() throws InterruptedException {
+        for (String id : List.of("eu:outage-payer", "us:outage-payee", "br:outage-payer", "eu:outage-payee")) {
+            openAccount(id);
+        }
+        service.debitPayer(new Transfer("1", "eu:outage-payer", "us:outage-payee", 1));
+        service.debitPayer(new Transfer("2", "br:outage-payer", "eu:outage-payee", 2));
+        TransferService shortTimeoutService = new TransferService(new CustomerRouter(clients, Duration.ofSeconds(5)));
+        CLUSTER.runLocal("kill", "us-1");
+        CLUSTER.runLocal("kill", "us-3");
+
+        assertThatThrownBy(shortTimeoutService::relayOutboxes).isInstanceOf(DomicileException.class);
+        long payeeBalance = readBalance("eu:outage-payee");
+        CLUSTER.startAllNodes();
+        service.relayOutboxes();
+
+        assertThat(payeeBalance).isEqualTo(INITIAL_BALANCE + 2);
+        assertThat(readBalance("us:outage-payee")).isEqualTo(INITIAL_BALANCE + 1);
+    }
+
+    @Test
     void paysInsideAJurisdictionWithoutAnOutbox() throws InterruptedException {
         openAccount("eu:direct-payer");
         openAccount("eu:direct-payee");

@@ -9,9 +9,11 @@ import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The largest transaction across customers, on the slowest supported link. */
@@ -25,19 +27,32 @@ class SlowLinkTransactionTest {
 
     @Test
     void commitsWithinRequestTimeout() {
+        FaultScript.runWithOnlyNeighbors(
+                PART_COUNT,
+                ShardSettings.DEFAULT,
+                script -> assertCommitOnSlowLink(script, SlowLinkTransactionTest::createPut));
+    }
+
+    @Test
+    void commitsLargeReadsWithinRequestTimeout() {
         FaultScript.runWithOnlyNeighbors(PART_COUNT, ShardSettings.DEFAULT, script -> {
-            script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
-                    LINK_BYTES_PER_SECOND, (from, to) -> from.jurisdiction == EU && to.jurisdiction == EU));
-            List<Request> parts = script.neighbors.stream()
-                    .map(SlowLinkTransactionTest::createPut)
-                    .toList();
+            script.neighbors.forEach(customer -> assertThat(ExpirySteps.sendRequest(script, createPut(customer)))
+                    .matches(Response::hasTransaction));
 
-            CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
-            startCoordinator(script.cluster).transactAcross(script.neighbors, parts, outcome::complete);
-            script.waitUntil(outcome::isDone);
-
-            assertThat(outcome.join().failure()).isNull();
+            assertCommitOnSlowLink(script, SlowLinkTransactionTest::createGet);
         });
+    }
+
+    private static void assertCommitOnSlowLink(FaultScript script, Function<Customer, Request> partFactory) {
+        script.cluster.network.addBandwidthLimit(new SimulatedNetwork.BandwidthLimit(
+                LINK_BYTES_PER_SECOND, (from, to) -> from.jurisdiction == EU && to.jurisdiction == EU));
+        List<Request> parts = script.neighbors.stream().map(partFactory).toList();
+
+        CompletableFuture<Outcome<TransactionResult>> outcome = new CompletableFuture<>();
+        startCoordinator(script.cluster).transactAcross(script.neighbors, parts, outcome::complete);
+        script.waitUntil(outcome::isDone);
+
+        assertThat(outcome.join().failure()).isNull();
     }
 
     /** Its calls are not in the checked history, which lacks the creation of the neighbors. */
@@ -54,6 +69,15 @@ class SlowLinkTransactionTest {
                         defaults.maxOutstandingBytes(),
                         defaults.maxCachedCustomers()),
                 (_, sender) -> sender.run());
+    }
+
+    private static Request createGet(Customer customer) {
+        Request.Builder get = createPut(customer).toBuilder();
+        get.getTransactionBuilder()
+                .getOperationsBuilder(0)
+                .setType(OperationType.OPERATION_TYPE_GET)
+                .clearValue();
+        return get.build();
     }
 
     private static Request createPut(Customer customer) {

@@ -74,33 +74,29 @@ final class Clearing {
         return payOut(transfer.payee(), transfer.getReference(), transfer);
     }
 
-    /** A failure that is not retryable concerns one transfer or jurisdiction, so it is thrown only after the others are settled. */
+    /**
+     * A failure concerns one transfer or jurisdiction, so it is thrown only after the others are settled. After a timeout, this call skips the
+     * customers whose ids have the same issuer, since each would take as long.
+     */
     int relayOutboxes() throws InterruptedException {
         int settledCount = 0;
-        List<DomicileException> failures = new ArrayList<>();
+        RelayFailures failures = new RelayFailures();
         for (String jurisdiction : router.listJurisdictions()) {
             for (int index = 0; index < CUSTOMER_COUNT; index++) {
                 for (Transfer transfer : readOutbox(getCustomerId(jurisdiction, index), failures)) {
                     try {
-                        settleTransfer(jurisdiction, transfer);
-                        settledCount++;
+                        if (!failures.hasTimedOut(transfer.payee())) {
+                            settleTransfer(jurisdiction, transfer);
+                            settledCount++;
+                        }
                     } catch (DomicileException e) {
-                        deferFailure(e, failures);
+                        failures.addFailure(transfer.payee(), e);
                     }
                 }
             }
         }
-        if (!failures.isEmpty()) {
-            throw failures.get(0);
-        }
+        failures.throwFirst();
         return settledCount;
-    }
-
-    private static void deferFailure(DomicileException error, List<DomicileException> failures) {
-        if (error.isRetryable()) {
-            throw error;
-        }
-        failures.add(error);
     }
 
     /** Credits the customer at most once, wherever it resides. If it returns false, no process can do so any more. */
@@ -132,8 +128,11 @@ final class Clearing {
         return false;
     }
 
-    private List<Transfer> readOutbox(String customerId, List<DomicileException> failures) throws InterruptedException {
+    private List<Transfer> readOutbox(String customerId, RelayFailures failures) throws InterruptedException {
         List<Transfer> transfers = new ArrayList<>();
+        if (failures.hasTimedOut(customerId)) {
+            return transfers;
+        }
         try {
             for (Optional<ScanQuery> next = Optional.of(ScanQuery.ofPrefix(OUTBOX_PREFIX)); next.isPresent(); ) {
                 ScanQuery query = next.get();
@@ -145,7 +144,7 @@ final class Clearing {
             }
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
-                deferFailure(e, failures);
+                failures.addFailure(customerId, e);
             }
         }
         return transfers;

@@ -69,7 +69,7 @@ public final class CustomerRouter {
     public <T> T sendRequest(String customerId, Function<BlockingClient, T> request) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         // A customer id starts with the jurisdiction that issued it, which has a hint if the customer has moved.
-        String issuer = customerId.split(":", 2)[0];
+        String issuer = parseIssuer(customerId);
         String jurisdiction = clientsByJurisdiction.containsKey(issuer) ? issuer : defaultJurisdiction;
         Set<String> triedJurisdictions = new HashSet<>();
         DomicileException outage = null;
@@ -103,6 +103,10 @@ public final class CustomerRouter {
                 Thread.sleep(RETRY_INTERVAL.toMillis());
             }
         }
+    }
+
+    static String parseIssuer(String customerId) {
+        return customerId.split(":", 2)[0];
     }
 
     /** The customer may have left a jurisdiction that is unavailable, so each is asked in turn, the hinted one first. */

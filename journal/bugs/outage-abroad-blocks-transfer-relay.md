@@ -1,0 +1,13 @@
+# One unavailable jurisdiction stops the transfer example's relay between the others
+
+**Found by** a model that tested the example.
+
+**How it showed.** With two regions of `us` down, an interrupted transfer from `br` to `eu` stayed debited and unpaid.
+
+**Cause.** `Clearing.relayOutboxes` threw a retryable error at once, and never reached the later outboxes.
+
+**Fix.** It throws every failure after the other transfers. Once a customer has timed out, that run skips the ids of the same issuer.
+
+**Test.** `TransferIT.relayContinuesAfterUnavailableJurisdiction` fails without the fix.
+
+**Cost.** A run still waits one timeout per unavailable jurisdiction. A skipped payee who has moved to a serving jurisdiction is paid by a later run, after the outage.
