@@ -7,6 +7,9 @@
 **Cause.** `Clearing.relayOutboxes` threw a retryable error at once, and never reached the later outboxes.
 
 **Fix.** It throws every failure after the other transfers. Once a customer has timed out, that run skips the ids of the same issuer.
+The command relays with a timeout of 5 s, so its own transfer does not wait for 30 s.
+
+The same model saw that a transfer to its own clearing customer stays in the outbox for good. A clearing customer is now refused as payer or payee, before the debit.
 
 **Test.** `TransferIT.relayContinuesAfterUnavailableJurisdiction` fails without the fix.
 

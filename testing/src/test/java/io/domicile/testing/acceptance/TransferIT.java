@@ -69,6 +69,8 @@ class TransferIT {
         assertThat(service.runTransfer(declined)).as("after a deposit").isFalse();
         assertThatThrownBy(() -> service.runTransfer(new Transfer("accepted", "us:payee", "eu:sender", 1)))
                 .hasMessageContaining("another payee or amount");
+        assertThatThrownBy(() -> service.runTransfer(new Transfer("clearing", "eu:sender", "us:clearing-0", 1)))
+                .hasMessageContaining("clearing customer");
         assertThat(service.runTransfer(new Transfer("unknown", "eu:sender", "us:nobody", 1)))
                 .isFalse();
 

@@ -14,6 +14,7 @@ import io.domicile.client.ScanQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Carries money between jurisdictions through clearing customers, which never move and are never erased. So an open transfer
@@ -40,6 +41,12 @@ final class Clearing {
                 createCustomer(client, transfer.getReference()),
                 Operation.put(OUTBOX_PREFIX + transfer.getReference(), transfer.encodeValue()),
                 Operation.add(BALANCE_KEY, transfer.amount()));
+    }
+
+    static boolean isClearingCustomer(String customerId) {
+        String issuer = CustomerRouter.parseIssuer(customerId);
+        return IntStream.range(0, CUSTOMER_COUNT)
+                .anyMatch(index -> getCustomerId(issuer, index).equals(customerId));
     }
 
     static Part createCredit(String customerId, String reference, Transfer transfer) {

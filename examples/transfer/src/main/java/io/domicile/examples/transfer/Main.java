@@ -18,6 +18,9 @@ public final class Main {
     private static final int CLOSE_ARGUMENT_COUNT = 2;
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The next run repeats the relay, so an outage elsewhere need not delay this run's transfer for long. */
+    private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -37,9 +40,11 @@ public final class Main {
             if (isClosing) {
                 System.out.println(
                         "Closed. Erasure: " + service.closeAccount(arguments[1]).moveId());
-            } else if (!runTransfer(
-                    service, new Transfer(arguments[0], arguments[1], arguments[2], Long.parseLong(arguments[3])))) {
-                exitCode = 1;
+            } else {
+                Transfer transfer =
+                        new Transfer(arguments[0], arguments[1], arguments[2], Long.parseLong(arguments[3]));
+                relayOutboxes(new TransferService(new CustomerRouter(clients, RELAY_TIMEOUT)));
+                exitCode = runTransfer(service, transfer) ? 0 : 1;
             }
         } catch (InterruptedException | RuntimeException | Error e) {
             // After an uncaught exception the JVM would exit with 1, which means that the transfer was declined.
@@ -50,12 +55,15 @@ public final class Main {
         System.exit(exitCode);
     }
 
-    private static boolean runTransfer(TransferService service, Transfer transfer) throws InterruptedException {
+    private static void relayOutboxes(TransferService service) throws InterruptedException {
         try {
             System.out.println("Interrupted transfers completed: " + service.relayOutboxes());
         } catch (DomicileException e) {
             System.err.println("warning: an outbox may still hold an earlier transfer: " + e.getMessage());
         }
+    }
+
+    private static boolean runTransfer(TransferService service, Transfer transfer) throws InterruptedException {
         boolean accepted = service.runTransfer(transfer);
         System.out.println(
                 accepted ? "Transferred." : "Declined: the balance is too low, or an account is closed or missing.");

@@ -85,6 +85,9 @@ public final class TransferService {
 
     /** Debits the payer, unless an earlier call has decided the transfer, and returns the route in the payer's record. */
     private String selectRoute(Transfer transfer) throws InterruptedException {
+        if (Clearing.isClearingCustomer(transfer.payer()) || Clearing.isClearingCustomer(transfer.payee())) {
+            throw new IllegalArgumentException("neither payer nor payee may be a clearing customer");
+        }
         try {
             return router.sendRequest(transfer.payer(), client -> debitOnce(client, transfer));
         } catch (DomicileException e) {
