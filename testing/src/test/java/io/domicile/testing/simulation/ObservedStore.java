@@ -424,9 +424,15 @@ record ObservedStore(
         Environment.require(
                 previous == null
                         || header.getSequence() == previous.getSequence()
-                        || header.getCommitTime() > previous.getCommitTime(),
+                        || header.getCommitTime() > previous.getCommitTime()
+                        || (replacesRecords && differsOnlyInSequence(previous, header)),
                 Invariant.COMMIT_TIME,
                 () -> "a replica applies commit time " + header.getCommitTime() + " of " + digest + " after "
                         + previous.getCommitTime());
+    }
+
+    /** An agent raises only the sequence number when it erases a history, which it can do between the seeds of two regions. */
+    private static boolean differsOnlyInSequence(CustomerHeader first, CustomerHeader second) {
+        return first.toBuilder().setSequence(second.getSequence()).build().equals(second);
     }
 }
