@@ -13,12 +13,14 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.LogRecord;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.WitnessedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacement disk that is formatted for a new cluster is still only a replacement. */
 class BootstrapTest {
@@ -413,6 +415,44 @@ class BootstrapTest {
             assertFoundingIsRefused(script, EU);
             assertFoundingIsRefused(script, US);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A false founding-confirmed is not detected", withExceptions = KnownBugException.class)
+    void falseConfirmationGivesCustomerNoSecondHome() {
+        FaultScript.run(script -> {
+            script.waitForMove(script.startMove(EU, BR), MoveState.MOVE_STATE_DONE);
+            bootstrapTwoLostJurisdictions(script);
+            assertFoundingIsRefused(script, EU);
+
+            script.getNode(EU, 0).confirmsFounding = true;
+            script.runForMillis(10_000);
+
+            assertThat(script.read(BR, "key")).isEqualTo("old");
+            checkIdIsNotCreatedAgain(script);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Empty volumes prove no earlier cluster", withExceptions = KnownBugException.class)
+    void bootstrapOfAllNodesOnEmptyVolumesFoundsNoSecondCluster() {
+        FaultScript.run(script -> {
+            List.of(EU, US, BR).forEach(script.cluster.monitor::acceptDataLoss);
+            script.cluster.nodes.forEach(node -> node.holdDown(true));
+
+            script.cluster.nodes.forEach(node -> node.bootstrapDevice(false));
+            script.cluster.nodes.forEach(SimulatedNode::release);
+            script.runForMillis(10_000);
+
+            checkIdIsNotCreatedAgain(script);
+        });
+    }
+
+    private static void checkIdIsNotCreatedAgain(FaultScript script) {
+        KnownBugException.throwIf(
+                script.await(script.startUnrecordedCall(script.createCustomer(0)))
+                        .hasPlacement(),
+                "eu has created the customer a second time");
     }
 
     @Test

@@ -9,10 +9,13 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One customer is damaged on {@code eu-1}, while {@code eu-2} is down and {@code eu-3} needs a copy of it. */
 class DamagedPartitionTest {
@@ -25,6 +28,27 @@ class DamagedPartitionTest {
                     .as(response.getFailure().getDetail())
                     .isTrue();
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A merge waits 4 s for an intact copy", withExceptions = KnownBugException.class)
+    void damageDoesNotDelayWritesOfAnotherCustomer() {
+        long delayMillis = measureWriteOutageMillis(true) - measureWriteOutageMillis(false);
+
+        KnownBugException.checkPromise(() -> assertThat(delayMillis).isLessThan(1_000));
+    }
+
+    /** Returns the time from the restart of the two replicas to the first acknowledged write of the neighbor. */
+    private static long measureWriteOutageMillis(boolean isDamaged) {
+        AtomicLong outageMillis = new AtomicLong();
+        FaultScript.runWithNeighbors(1, FaultScript.createCheckpointingSettings(), script -> {
+            restartBesideLaggingReplica(script, () -> {}, isDamaged);
+            long startMillis = script.getNowMillis();
+            script.waitUntil(() -> script.await(script.startUnrecordedCall(createNeighborWrite(script, 0)))
+                    .hasTransaction());
+            outageMillis.set(script.getNowMillis() - startMillis);
+        });
+        return outageMillis.get();
     }
 
     @ParameterizedTest
@@ -188,6 +212,12 @@ class DamagedPartitionTest {
     }
 
     private static Response writeBesideDamagedCustomer(FaultScript script, Runnable beforeDamage) {
+        restartBesideLaggingReplica(script, beforeDamage, true);
+        script.runForMillis(20_000);
+        return script.await(script.startUnrecordedCall(createNeighborWrite(script, 0)));
+    }
+
+    private static void restartBesideLaggingReplica(FaultScript script, Runnable beforeDamage, boolean isDamaged) {
         Request write = createNeighborWrite(script, 0);
         assertThat(script.await(script.startUnrecordedCall(write)).hasTransaction())
                 .isTrue();
@@ -200,10 +230,10 @@ class DamagedPartitionTest {
         beforeDamage.run();
         script.getNode(EU, 1).holdDown(true);
         damaged.holdDown(true);
-        damaged.getDevice().corruptRecords(script.customer);
+        if (isDamaged) {
+            damaged.getDevice().corruptRecords(script.customer);
+        }
         damaged.release();
         script.getNode(EU, 2).release();
-        script.runForMillis(20_000);
-        return script.await(script.startUnrecordedCall(write));
     }
 }

@@ -161,6 +161,15 @@ final class FaultScript {
         });
     }
 
+    /** Like {@link #runWithoutCustomer}, with one of {@link #neighbors}, which does not exist yet either. */
+    static void runWithUncreatedNeighbor(Consumer<FaultScript> steps) {
+        Topology topology = ScaleSimulation.createTopology(1, PARTITION_COUNT);
+        runScript(new FaultScript(topology, ShardSettings.DEFAULT, List.of(EU), 1), script -> {
+            script.waitUntilSettled();
+            steps.accept(script);
+        });
+    }
+
     private static void runScript(FaultScript script, Consumer<FaultScript> steps) {
         LogCapture.runCapturing(_ -> {}, () -> {
             script.cluster.nodes.forEach(SimulatedNode::start);

@@ -15,11 +15,13 @@ import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code region recover} refuses to guess what no surviving state proves. */
 class RecoveryAttestationTest {
@@ -78,6 +80,24 @@ class RecoveryAttestationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A recovery cannot detect a missing receipt", withExceptions = KnownBugException.class)
+    void servesNoErasedCustomerWhoseReceiptIsMissing() {
+        FaultScript.run(script -> {
+            List<Backup> backups = takeBackups(script);
+            eraseCustomer(script, EU);
+            Runnable endLoss = restoreBackups(script, backups);
+
+            for (int jurisdiction : List.of(EU, US, BR)) {
+                startRecovery(script, jurisdiction, new Attestation(OptionalInt.of(0), true, false));
+            }
+            script.recoverJurisdiction(EU, endLoss);
+
+            KnownBugException.throwIf(
+                    script.call(EU, script.createGet("key")).hasTransaction(), "eu serves the erased customer");
+        });
+    }
+
+    @Test
     void ignoresSurveyFromBeforeRestoreOfOtherJurisdictions() {
         FaultScript.run(script -> {
             List<Backup> backups = takeBackups(script);
@@ -99,7 +119,7 @@ class RecoveryAttestationTest {
         });
     }
 
-    private static Runnable restoreBackups(FaultScript script, List<Backup> backups) {
+    static Runnable restoreBackups(FaultScript script, List<Backup> backups) {
         List<Runnable> lossEnds = backups.stream()
                 .map(backup -> restoreSnapshots(script, backup.jurisdiction(), backup.snapshots(), true))
                 .toList();
@@ -119,10 +139,14 @@ class RecoveryAttestationTest {
 
     /** Sends the orders of one run, with a {@code cluster.json} that shows no recovery, until every shard has started it. */
     static void startRecovery(FaultScript script, int jurisdiction, Attestation attestation) {
+        startRecovery(script, jurisdiction, attestation, script.getNowMillis());
+    }
+
+    static void startRecovery(FaultScript script, int jurisdiction, Attestation attestation, long recoveryId) {
         RecoveryOperator operator = script.cluster.getRecoveryOperator(jurisdiction);
         List<String> others = new ArrayList<>(Scenario.JURISDICTIONS);
         others.remove(jurisdiction);
-        RecoveryProcedure run = new RecoveryProcedure(others, script.getNowMillis());
+        RecoveryProcedure run = new RecoveryProcedure(others, recoveryId);
         run.setAttestation(attestation);
         script.waitUntil(() -> {
             ForcedRebuild order = run.planOrder(script.cluster.scenario.topology(), operator.listReports());

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -117,6 +118,9 @@ final class SimulatedClient implements ClientNetwork {
 
     final Machine machine;
 
+    /** Receives each frame after the client's residence check, with the task that writes it to the socket. */
+    BiConsumer<RequestFrame, Runnable> writeInterceptor = (_, write) -> write.run();
+
     private final Cluster cluster;
     private final Environment environment;
     private final ClientCore core;
@@ -198,8 +202,10 @@ final class SimulatedClient implements ClientNetwork {
     public void sendFrame(ShardAddress address, Slice encoded) {
         RequestFrame frame = encoded.parseMessage(RequestFrame.parser());
         Connection connection = connections.get(address);
-        frame.getRequestsList().forEach(request -> observeMessage(machine, connection.node.machine, request));
-        cluster.network.sendOnConnection(machine, connection.node.machine, () -> connection.receiveFrame(frame));
+        writeInterceptor.accept(frame, () -> {
+            frame.getRequestsList().forEach(request -> observeMessage(machine, connection.node.machine, request));
+            cluster.network.sendOnConnection(machine, connection.node.machine, () -> connection.receiveFrame(frame));
+        });
     }
 
     private void observeMessage(Machine from, Machine to, Message message) {
