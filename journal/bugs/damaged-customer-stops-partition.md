@@ -21,3 +21,4 @@ copy. So a log's base also lists where earlier terms ended, for a [bounded numbe
 **Test.** `DamagedPartitionTest`. The known issues later still said that the partition stays unavailable. A second script for that got its write accepted.
 
 **Cost.** A new field in the log's bases, in list replies and in a group's status. Writes still fail for the first 4 s.
+`damageDoesNotDelayWritesOfAnotherCustomer` is expected to fail, and measures 3.8 s more than the same restart without damage. A shorter wait was not tried.

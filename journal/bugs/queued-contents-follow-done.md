@@ -10,6 +10,8 @@
 
 **Cost.** A saturated connection wakes its thread more often. That was not timed.
 
-**Limit.** A fragment of 256 KiB is checked as a whole.
+**Limit.** A fragment of 256 KiB is checked as a whole. `GuardedFragmentTest` is expected to fail: on an embedded channel, 245,764 bytes follow the end of the confirmation.
+It was not measured with a real client. The receiver expects fragments of that size, and no probe can pass inside one, so a pause there could only end with a reset, and no large value would cross a link below about 1 Mbit/s.
+A fix needs smaller fragments, which both ends must negotiate. That was not built.
 
 **Test.** `QueuedContentsTest`.

@@ -13,4 +13,12 @@ A probe without an answer ends nothing, or an overload would reset every downloa
 
 **Limit.** Uploads and purges are not watched. Neither are pages of the feed and of listings, which can have thousands of customers.
 
-**Test.** `SlowResponseErasureIT`.
+A model reproduced all four on real processes: the live heap has the marker at `done`, and lacks it once the connection is closed. They stay open, and no fix was built:
+
+| Case | What a fix needs |
+|---|---|
+| Upload | Probes during the body would cover a customer in the path. A batch and a transaction across customers name theirs in the incomplete body. |
+| Page of the feed or of a listing | One probe for many customers. A page of a listing has up to 100,000. |
+| Purge | A probe that reports the customer's last purge. It reports only residence. |
+
+**Test.** `SlowResponseErasureIT`. The tests of the four open cases are expected to fail.

@@ -36,3 +36,5 @@ fingerprint only once another node has also accepted its settings.
 **Cost.** A new cluster gives no client its topology, so `status` fails too, until one node has reached both other regions and
 every other jurisdiction. Duplicates that a wrong node created before the upgrade stay. A start logs them only if they are among
 its 64 sampled ids.
+`ResidenceLimitsTest.erasureRemovesDuplicateWithAnotherDigest` is expected to fail. It creates the id under a second digest in the simulator, and an erasure is `done` while a disk has it.
+A fix needs a scan that compares every stored id with its digest, which was not built.
