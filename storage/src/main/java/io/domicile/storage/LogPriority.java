@@ -6,7 +6,7 @@ public enum LogPriority {
     PERIODIC(0),
     /** A large part of a transaction across customers, which needs its size again to release its lock. */
     LARGE_PART(0),
-    /** The deletion of expired records that no request waits for. It frees no space before a checkpoint. */
+    /** The deletion of expired records that no request waits for, and an automatic re-home. Neither frees space before a checkpoint. */
     EXPIRY(0),
     /** The deletion of expired records that a request waits for. Heartbeats report it in a field of its own. */
     REQUESTED_EXPIRY(1),

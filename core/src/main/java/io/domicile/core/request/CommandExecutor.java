@@ -35,6 +35,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionControl;
+import io.domicile.storage.LogPriority;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
@@ -461,7 +462,10 @@ public final class CommandExecutor {
                 || !homeAdvisor.observeRequest(customer, request.getClientRegion())
                 || !customer.getLeader().isServing()
                 || customer.isLockedForWrites()
-                || customer.getLeader().isBlockedByStall()) {
+                || customer.getLeader().isBlockedByStall()
+                // Nothing waits for this change, so it must not take the log space of erasures.
+                || !customer.admitsContents()
+                || !customer.admitsChange(LogPriority.EXPIRY)) {
             return false;
         }
         counters.count(Counter.HOMES_FOLLOWED);

@@ -25,6 +25,25 @@ class HomeFollowingTest {
         });
     }
 
+    /** The home's node fills last, so it keeps its groups. A re-home would be logged in the reserve of revocations and votes. */
+    @Test
+    void readsMoveNoHomeOnFullDisks() {
+        FaultScript.run(script -> {
+            for (SimulatedNode node : script.cluster.listNodes(EU).reversed()) {
+                node.getDevice().disk.setCapacityBytes(0);
+                script.runForMillis(1_000);
+            }
+            SimulatedClient traveller = findRemoteClient(script);
+
+            sendReads(script, List.of(traveller), FOLLOW_MILLIS + 5_000);
+            assertThat(getHome(script)).isZero();
+
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
+            sendReads(script, List.of(traveller), FOLLOW_MILLIS + 5_000);
+            assertThat(getHome(script)).isEqualTo(traveller.machine.region);
+        });
+    }
+
     @Test
     void pinnedCustomerStays() {
         FaultScript.run(script -> {
