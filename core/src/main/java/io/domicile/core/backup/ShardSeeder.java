@@ -1,9 +1,12 @@
 package io.domicile.core.backup;
 
+import io.domicile.core.customer.HoldLists;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
@@ -12,7 +15,10 @@ import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.HoldList;
 import io.domicile.protocol.wire.Holder;
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import java.util.ArrayDeque;
@@ -215,7 +221,8 @@ public final class ShardSeeder {
         if (Customers.isResident(customer.header.build()) && part.getRecordsCount() > 0) {
             // A backup has no timers.
             Change.Builder change = Change.newBuilder().setHeader(customer.header);
-            part.getRecordsList().forEach(record -> Timers.addRecord(change, record));
+            part.getRecordsList()
+                    .forEach(record -> Timers.addRecord(change, completeHolds(record, customer.firstPart)));
             customer.header.setFirstDeadlineMillis(change.getHeader().getFirstDeadlineMillis());
             customer.records.add(change.getMutationsList());
         }
@@ -229,6 +236,19 @@ public final class ShardSeeder {
             customer.records.install(customer.header.build());
         }
         return part.getLast() ? null : customer;
+    }
+
+    /** The feed omits the changes of a quarantined customer, so the backup's list can lack a hold that the header counts. */
+    private static StoredRecord completeHolds(StoredRecord record, BackupCustomer first) {
+        Placement placement = first.getHeader().getPlacement();
+        if (!record.getKey().equals(SystemKeys.HOLDS)
+                || !placement.getHasHolds()
+                || !Quarantine.isQuarantined(placement)) {
+            return record;
+        }
+        HoldList.Builder holds =
+                HoldList.newBuilder().addAllHolds(HoldLists.addRecoveredHold(record, placement.getBlocksMove()));
+        return record.toBuilder().setValue(holds.build().toByteString()).build();
     }
 
     private @Nullable OpenCustomer beginCustomer(BackupCustomer first) {

@@ -1,22 +1,18 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.HoldLists;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.request.HoldCommands;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
-import io.domicile.protocol.wire.HoldList;
 import io.domicile.protocol.wire.HoldState;
-import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the legal holds that the lost history has added to a customer. It removes none that restored records have. */
@@ -75,17 +71,7 @@ final class RecoveredHolds {
             return false;
         }
         if (record != null) {
-            List<LegalHold> holds = new ArrayList<>(Slice.copyOf(record.getValue())
-                    .parseMessage(HoldList.parser())
-                    .getHoldsList());
-            boolean wasBlocking =
-                    holds.removeIf(hold -> hold.getName().equals(HoldCommands.RECOVERED_NAME) && hold.getBlocksMove());
-            holds.removeIf(hold -> hold.getName().equals(HoldCommands.RECOVERED_NAME));
-            holds.add(LegalHold.newBuilder()
-                    .setName(HoldCommands.RECOVERED_NAME)
-                    .setBlocksMove(blocksMove || wasBlocking)
-                    .build());
-            change.addMutations(HoldCommands.encodeHolds(holds, change));
+            change.addMutations(HoldCommands.encodeHolds(HoldLists.addRecoveredHold(record, blocksMove), change));
         }
         return true;
     }

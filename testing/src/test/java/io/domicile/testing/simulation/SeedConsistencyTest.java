@@ -22,6 +22,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
@@ -485,6 +486,32 @@ class SeedConsistencyTest {
                     TransferScript.createMove(script.customer, "").build()));
             assertThat(erasure.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_HOLD_ACTIVE);
             sendAndRequireSuccess(script, script.customer.createRequest().setRemoveHold(createHold("second")));
+        });
+    }
+
+    @Test
+    void keepsLegalHoldFromQuarantine() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            sendAndRequireSuccess(script, script.customer.createRequest().setPutHold(createHold("first")));
+            long time = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, time);
+            backups.waitForRestorePoint(EU);
+            sendAndRequireSuccess(
+                    script,
+                    script.customer
+                            .createRequest()
+                            .setTransactionAudit(TransactionAudit.newBuilder().setQuarantine(true)));
+            sendAndRequireSuccess(script, script.customer.createRequest().setPutHold(createHold("second")));
+
+            backups.restoreJurisdiction(EU, backups.waitForRestorePoint(EU));
+
+            sendAndRequireSuccess(script, script.customer.createRequest().setRemoveHold(createHold("first")));
+            assertThat(backups.transfers
+                            .getHeader(script.customer)
+                            .getPlacement()
+                            .getHasHolds())
+                    .isTrue();
         });
     }
 
