@@ -425,14 +425,28 @@ record ObservedStore(
                 previous == null
                         || header.getSequence() == previous.getSequence()
                         || header.getCommitTime() > previous.getCommitTime()
-                        || (replacesRecords && differsOnlyInSequence(previous, header)),
+                        || (replacesRecords && differsOnlyInPurge(previous, header)),
                 Invariant.COMMIT_TIME,
                 () -> "a replica applies commit time " + header.getCommitTime() + " of " + digest + " after "
                         + previous.getCommitTime());
     }
 
-    /** An agent raises only the sequence number when it erases a history, which it can do between the seeds of two regions. */
-    private static boolean differsOnlyInSequence(CustomerHeader first, CustomerHeader second) {
-        return first.toBuilder().setSequence(second.getSequence()).build().equals(second);
+    /**
+     * An agent can finish a purge between the seeds of two regions. The later header then has the next sequence number, and the unfinished
+     * purge that the earlier one may omit.
+     */
+    private static boolean differsOnlyInPurge(CustomerHeader earlier, CustomerHeader later) {
+        return later.getSequence() == earlier.getSequence() + 1
+                && removeUnfinishedPurges(earlier).equals(removeUnfinishedPurges(later));
+    }
+
+    private static CustomerHeader removeUnfinishedPurges(CustomerHeader header) {
+        CustomerHeader.Builder rest = header.toBuilder().clearSequence().clearHasUnfinishedMoves();
+        rest.getPlacementBuilder()
+                .clearMoves()
+                .addAllMoves(header.getPlacement().getMovesList().stream()
+                        .filter(move -> !move.getPurge() || TrackedMove.isFinished(move.getState()))
+                        .toList());
+        return rest.build();
     }
 }
