@@ -215,12 +215,13 @@ final class PartReader {
                 : PartPresence.PART_PRESENCE_UNCERTAIN;
     }
 
-    /** The first snapshot after each recovery must have had a record of that write, or of a later one. */
+    /** The first snapshot after each recovery must have had a record of that write, or of a later one. A record from an incarnation without a snapshot proves nothing. */
     private boolean hasSurvivedRecoveries(long version, int incarnation, int stateIncarnation) {
         int provenIncarnation = incarnation;
         for (BackupChain chain : chains) {
             if (chain.getIncarnation() > provenIncarnation && chain.getIncarnation() <= stateIncarnation) {
-                if (chain.getInheritedVersion() < version) {
+                if (chain.getInheritedVersion() < version
+                        || Floors.getIncarnation(chain.getInheritedVersion()) > provenIncarnation) {
                     return false;
                 }
                 provenIncarnation = chain.getIncarnation();

@@ -87,7 +87,7 @@ public final class RestoreAudit {
     }
 
     /** The feed omits the changes of an unfinished restore, so they look like unknown writes. The customer is refused meanwhile. */
-    private static boolean isPeriodOfUnfinishedRestore(CustomerHeader header, BackupPart part) {
+    static boolean isPeriodOfUnfinishedRestore(CustomerHeader header, BackupPart part) {
         return part.hasAfterTime()
                 && part.getDecisionTime() == header.getCommitTime()
                 && Quarantine.getReasons(header.getPlacement())

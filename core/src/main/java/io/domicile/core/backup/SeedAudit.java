@@ -145,7 +145,10 @@ public final class SeedAudit {
         boolean mayDiffer = summary.getMatch() == BackupMatch.BACKUP_MATCH_LATER
                 ? !Floors.isInitialVersion(summary.getVersion())
                 : hasLaterWrites(summary);
-        addFinding(summary, listParts(summary, page, mayDiffer, summary.getTime()), _ -> true);
+        addFinding(
+                summary,
+                listParts(summary, page, mayDiffer, summary.getTime()),
+                part -> !RestoreAudit.isPeriodOfUnfinishedRestore(summary.getHeader(), part));
     }
 
     private void noteDeparture(BackupCustomer summary) {

@@ -82,6 +82,25 @@ class RestoreConsistencyTest {
         });
     }
 
+    /** The purge drops the payee's snapshot that shows the loss. */
+    @Test
+    void namesPurgedCounterpartWhosePartFirstOfTwoRecoveriesHasLost() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, timeBefore);
+            transfers.call(EU, transfers.payee, TransferScript.createAdd(transfers.payee, 1));
+            backups.restoreJurisdiction(EU, backups.waitForRestorePoint(EU));
+            backups.waitForRestorePoint(EU);
+
+            SeedConsistencyTest.purgePayee(backups);
+
+            assertThat(auditRestore(backups, timeAfter, transfers.payer)).hasSize(1);
+        });
+    }
+
     @Test
     void namesReaderOnlyIfItHasIdempotencyKey() {
         BackupScript.run(backups -> {

@@ -263,6 +263,19 @@ class SeedConsistencyTest {
         });
     }
 
+    @Test
+    void takesUnfinishedRestoreForNoTransaction() {
+        BackupScript.run(backups -> {
+            long restoredTime = backups.waitForRestorePoint(EU);
+            payAndRequireSuccess(backups.transfers);
+            backups.waitForRestorePoint(EU);
+
+            backups.startRestore(backups.transfers.payer, restoredTime, /* commandNonce= */ 1);
+
+            assertThat(auditSeed(backups, backups.waitForRestorePoint(EU))).isEmpty();
+        });
+    }
+
     private static void payAndErasePayee(BackupScript backups) {
         TransferScript transfers = backups.transfers;
         payAndRequireSuccess(transfers);
@@ -545,7 +558,7 @@ class SeedConsistencyTest {
         });
     }
 
-    private static void purgePayee(BackupScript backups) {
+    static void purgePayee(BackupScript backups) {
         Request.Builder purge = TransferScript.createMove(backups.transfers.payee, "eu");
         purge.getStartMoveBuilder().setPurge(true);
         String moveId = backups.transfers
