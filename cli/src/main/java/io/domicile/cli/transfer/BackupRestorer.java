@@ -156,6 +156,7 @@ public final class BackupRestorer {
                 .noneMatch(outcome -> outcome.error() != null && context.group.isMember(outcome.customer()))) {
             outcomes = runner.runSteps(outcomes, outcome -> finishRestore(context, outcome));
         }
+        outcomes = context.runner.runSteps(outcomes, outcome -> checkServed(context, outcome));
         long unfinishedCount = outcomes.stream().filter(Outcome::isUnfinished).count();
         printOutcomes(
                 console,
@@ -181,6 +182,25 @@ public final class BackupRestorer {
         }
     }
 
+    /** A restore that replaces all records keeps the quarantine for a part that they may lack. */
+    private static Outcome checkServed(Context context, Outcome outcome) {
+        RestorePlan.Effect effect = outcome.effect();
+        if (effect == null || effect.version() != null || outcome.isUnfinished()) {
+            return outcome;
+        }
+        try {
+            return context.runner.routeClient(outcome.customer(), client -> {
+                requireNoFailure(client, outcome.customer(), ErrorCode.RECORDS_DAMAGED);
+                return outcome;
+            });
+        } catch (CommandException | DomicileException e) {
+            ProblemJson problem = Problems.create(e);
+            return Outcome.createFailure(
+                    outcome.customer(),
+                    new CommandException(problem.code(), "its records are restored, but " + problem.detail()));
+        }
+    }
+
     private static CommandException describeInterruption(RuntimeException cause) {
         return new CommandException(
                 CommandException.OUTCOME_UNKNOWN,
@@ -194,7 +214,12 @@ public final class BackupRestorer {
         String state = context.group.isMember(preview.customer()) ? UNFINISHED : "restored";
         for (int attemptCount = 1; ; attemptCount++) {
             Outcome outcome = runStep(context, preview.customer(), state, (plan, backup, version) -> {
-                requireVersion(!needsSameVersion || Objects.equals(version, previewedVersion));
+                if (needsSameVersion && version != null && previewedVersion != null && previewedVersion < version) {
+                    // Only the nodes know whether a write or an aborted transaction has raised the version.
+                    plan.setExpectedVersion(previewedVersion);
+                } else {
+                    requireVersion(!needsSameVersion || Objects.equals(version, previewedVersion));
+                }
                 return plan.applyRestore(backup, /* acceptsLostKeys= */ previewedVersion == null, context.group);
             });
             ProblemJson error = outcome.error();
@@ -219,7 +244,7 @@ public final class BackupRestorer {
     /** The present records are read last, so that a concurrent write seldom falls between them and the restore. */
     private Outcome runAtHome(DomicileClient client, Context context, String customerId, String state, Step step) {
         try (RestorePlan plan = new RestorePlan(client, customerId)) {
-            requireNotAbroad(client, customerId);
+            requireNoFailure(client, customerId, ErrorCode.WRONG_JURISDICTION);
             BackupReader.State backup = context.reader.readCustomer(client, customerId);
             RestoreAudit.Result audit = context.check.auditCustomer(client, backup.summary());
             Long version = plan.readPresentRecords();
@@ -268,12 +293,13 @@ public final class BackupRestorer {
                 + (transactions.size() >= RestoreAudit.MAX_FINDING_COUNT ? ", and perhaps of more" : "");
     }
 
-    private static void requireNotAbroad(DomicileClient client, String customerId) {
+    /** Fails if a read of the customer fails with {@code code}. */
+    private static void requireNoFailure(DomicileClient client, String customerId, ErrorCode code) {
         try {
             client.asBlocking()
                     .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true), RequestOptions.DEFAULT);
         } catch (DomicileException e) {
-            if (e.getCode() == ErrorCode.WRONG_JURISDICTION) {
+            if (e.getCode() == code) {
                 throw e;
             }
         }

@@ -80,6 +80,11 @@ final class RestorePlan implements Closeable {
         return version;
     }
 
+    /** Makes the nodes refuse the restore after any write since {@code previewedVersion}, which precedes that of the present records. */
+    void setExpectedVersion(long previewedVersion) {
+        version = previewedVersion;
+    }
+
     /** Returns whether the nodes refuse the customer, as of {@link #readPresentRecords}. */
     boolean isRefused() {
         return version == null || resumesRestore;

@@ -12,6 +12,7 @@ import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
+import io.domicile.core.feed.WriteDetector;
 import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreCommand {
     private final LocalShard localShard;
     private final Incarnations incarnations;
+    private final WriteDetector writeDetector;
     private final Counters counters;
     private final RecordStore store;
     private final PlacementCommands placements;
@@ -66,6 +68,7 @@ final class RestoreCommand {
             long keyRetentionMillis) {
         this.localShard = localShard;
         this.incarnations = incarnations;
+        writeDetector = new WriteDetector(store);
         this.keyRetentionMillis = keyRetentionMillis;
         this.counters = counters;
         this.store = store;
@@ -184,7 +187,7 @@ final class RestoreCommand {
         return StoredRecord.newBuilder().setKey(SystemKeys.CUSTOMER_ID).setValue(part.getCustomerIdBytes());
     }
 
-    private static Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
+    private Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
         if ((customer.hasLostRecords() || Quarantine.isQuarantined(customer.getPlacement()))
                 && !(part.getResumesRestore() && isResumable(customer))) {
             return refuseCondition("the customer has been quarantined since the preview");
@@ -199,6 +202,9 @@ final class RestoreCommand {
         // Without a proposal, the next header can have skipped versions.
         long version = (customer.hasProposals() ? customer.getNextHeader() : customer.getHeader()).getVersion();
         return version == part.getExpectedVersion()
+                        || (version == customer.getHeader().getVersion()
+                                && !writeDetector.mayHaveWriteAfter(
+                                        customer.getDigest(), customer.getAppliedHeader(), part.getExpectedVersion()))
                 ? null
                 : refuseCondition(
                         "the customer has been written since the preview; stop its writers, and repeat the command");

@@ -7,10 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.OperatorCalls;
+import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
+import io.domicile.protocol.wire.TransactionAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,6 +101,28 @@ class GroupRestoreIT {
         steps.runCommand("backup restore eu:payer eu:payee --yes --at=" + laterTime);
         assertThat(steps.findBalance("eu", "eu:payer")).contains(INITIAL_BALANCE - 100);
         assertThat(steps.findBalance("eu", "eu:payee")).contains(INITIAL_BALANCE + 100);
+    }
+
+    @Test
+    void repeatReportsCustomerWhoStaysQuarantined() throws IOException {
+        steps.openAccount("eu:marked");
+        String time = steps.createRestorePoint();
+        startRestore("eu:marked", readVersion("eu:marked"));
+        Digest digest = steps.computeDigest("eu:marked");
+        try (DomicileClient client = CLUSTER.openClient("eu-1", "admin")) {
+            Request.Builder mark = Request.newBuilder()
+                    .setDigestHigh(digest.high())
+                    .setDigestLow(digest.low())
+                    .setIssuer("eu")
+                    .setTransactionAudit(TransactionAudit.newBuilder().setQuarantine(true));
+            OperatorCalls.sendRequest(client, mark.build()).join();
+        }
+
+        CommandResult repeat = steps.tryCommand("backup restore eu:marked --yes --at=" + time);
+
+        assertThat(repeat.stderr()).contains("its records are restored", "partial_transaction");
+        steps.runCommand("customer release eu:marked --yes");
+        assertThat(steps.findBalance("eu", "eu:marked")).contains(INITIAL_BALANCE);
     }
 
     private static long readVersion(String customerId) {

@@ -143,7 +143,7 @@ final class BackupScript {
         return part.clearOperations().clearExpectedVersion().clearHasMore().setPreviousEpoch(epoch);
     }
 
-    private RestoreRecords.Builder createRestore(Customer customer, long time) {
+    RestoreRecords.Builder createRestore(Customer customer, long time) {
         BackupCustomer copy = getAgent(EU).readCustomer(customer.digest(), time);
         Operation read = TransferScript.createRead(customer).getTransaction().getOperations(0);
         List<StoredRecord> records = BackupChecker.listUserRecords(copy).stream()

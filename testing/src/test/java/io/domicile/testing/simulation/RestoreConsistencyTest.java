@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.core.backup.RestoreAudit;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup names the customers without whom it would leave a part of a transaction, and no others. */
 class RestoreConsistencyTest {
@@ -354,6 +357,78 @@ class RestoreConsistencyTest {
             assertThat(transfers.findTotal(US))
                     .isEqualTo(losesRestore ? Optional.empty() : Optional.of(TransferScript.INITIAL_BALANCE));
         });
+    }
+
+    /** The unfinished payee refuses the transaction, which aborts the payer's prepared part. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreOfMemberFailsOnlyAfterWrite(boolean hasWrite) {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            long time = backups.waitForRestorePoint(EU);
+            transfers.pay(10, "");
+            backups.waitForRestorePoint(EU);
+            RestoreRecords.Builder part = backups.createRestore(transfers.payer, time);
+            backups.startRestore(transfers.payee, time, COMMAND_NONCE);
+            if (hasWrite) {
+                transfers.call(EU, transfers.payer, TransferScript.createAdd(transfers.payer, 1));
+            }
+            assertThat(transfers
+                            .transact(
+                                    "",
+                                    List.of(
+                                            TransferScript.createRead(transfers.payer),
+                                            TransferScript.createRead(transfers.payee)))
+                            .failure())
+                    .isNotNull();
+            backups.script.runForMillis(1_000);
+            assertThat(transfers.getHeader(transfers.payer).getVersion()).isGreaterThan(part.getExpectedVersion());
+
+            Response response = transfers.await(backups.script.startUnrecordedCall(
+                    transfers.payer.createRequest().setRestoreRecords(part).build()));
+
+            assertThat(response.getFailure().getDetail().contains("written since"))
+                    .isEqualTo(hasWrite);
+            assertThat(transfers.findBalance(EU, transfers.payer))
+                    .contains(hasWrite ? 91L : TransferScript.INITIAL_BALANCE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "An unfinished restore has no journal record", withExceptions = KnownBugException.class)
+    void absentAgentKeepsStatesBetweenTwoGroupRestores() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            Customer payee = transfers.payee;
+            long time = backups.waitForRestorePoint(EU);
+            RestoreRecords.Builder part = backups.createRestore(payee, time).setHasMore(true);
+            backups.getAgent(EU).stop(false);
+            sendRestoreInTwoParts(backups, part);
+            transfers.call(EU, payee, TransferScript.createAdd(payee, 7));
+            long timeBetween = backups.takeTime(EU);
+            sendRestoreInTwoParts(backups, part);
+
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            List<String> values = backups.readExactValues(EU, timeBetween);
+            KnownBugException.checkPromise(() -> assertThat(values).contains("7"));
+        });
+    }
+
+    private static void sendRestoreInTwoParts(BackupScript backups, RestoreRecords.Builder firstPart) {
+        Customer payee = backups.transfers.payee;
+        long epoch = backups.sendRestore(
+                payee,
+                firstPart.setExpectedVersion(backups.transfers.getHeader(payee).getVersion()));
+        backups.sendRestore(
+                payee,
+                firstPart
+                        .clone()
+                        .clearOperations()
+                        .clearExpectedVersion()
+                        .clearHasMore()
+                        .setPreviousEpoch(epoch));
     }
 
     /** Returns the payer's counterparts in a restore of both customers. */
