@@ -65,6 +65,21 @@ class FeedConsistencyTest {
         });
     }
 
+    /** {@link FeedCopy} accepts a postponed page without {@code first}, which only a damaged customer may have. */
+    @Test
+    void postponedSnapshotOfQuarantinedCustomerIsFirstPage() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, false);
+            backups.startRestore(script.customer, backups.waitForRestorePoint(EU), /* commandNonce= */ 1);
+
+            assertThat(readEvents(script, cursor))
+                    .filteredOn(event -> event.getCustomerId().isEmpty())
+                    .isNotEmpty()
+                    .allMatch(ChangeEvent::getFirst);
+        });
+    }
+
     @Test
     void snapshotIsCompleteAtFirstCut() {
         BackupScript.run(backups -> {

@@ -425,7 +425,7 @@ record ObservedStore(
                 previous == null
                         || header.getSequence() == previous.getSequence()
                         || header.getCommitTime() > previous.getCommitTime()
-                        || (replacesRecords && differsOnlyInPurge(previous, header)),
+                        || (replacesRecords && allowsGaps.getAsBoolean() && differsOnlyInPurge(previous, header)),
                 Invariant.COMMIT_TIME,
                 () -> "a replica applies commit time " + header.getCommitTime() + " of " + digest + " after "
                         + previous.getCommitTime());
