@@ -6,7 +6,9 @@
 
 **Cause.** Backpressure rested on auto-read, but after a FIN Netty's epoll channel reads to the end of the input regardless. `InputGate` held those bytes without a charge.
 
-**Fix.** The gate charges a buffer above 256 KiB to the port's budget, and resets the connection if it does not fit. The Java client's port closes at a FIN, and so keeps nothing.
+**Fix.** Once the gate holds more than 256 KiB, it charges its buffer to the port's budget, and resets the connection if that does not fit.
+A first fix went by the buffer's capacity, which also grows in any fast upload. A model that tested it saw 118 of 1,095 uploads reset in place of a 429 (`InputGateTest`).
+The Java client's port closes at a FIN, and so keeps nothing.
 
 Reading that code showed a second bug: `Connection.resetChannel` did nothing without a TLS handler, so `health_port` never closed a connection for its limits. It now closes any channel.
 

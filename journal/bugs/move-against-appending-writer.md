@@ -17,3 +17,6 @@ changed keys, and at the limit the customer's writes are `overloaded`. A full st
 `boundsMemoryOfKeysThatAreWrittenDuringScan` shows it.
 
 **Cost.** A writer that outpaces the border gets half of its bandwidth during the scan.
+
+A model that tested the bound found that it refused a fast writer for 5 to 6 s of every 10 while the destination was down. A full stream that has had no reply now restarts after 2 s.
+`acceptsNewKeysWhileDestinationIsUnreachable` fails without that. If the destination fails during a stream, the writer can still be refused once, for up to 10 s.

@@ -6,11 +6,12 @@
 
 **Cause.** `Clearing.relayOutboxes` threw a retryable error at once, and never reached the later outboxes.
 
-**Fix.** It throws every failure after the other transfers. Once a customer has timed out, that run skips the ids of the same issuer.
+**Fix.** It throws every failure after the other transfers. Once an outbox has timed out, that run skips the jurisdiction's other outboxes.
+A first fix also skipped all payees with the issuer of one who had timed out. A model that tested it found that one emigrant then blocked the payees at home.
 The command relays with a timeout of 5 s, so its own transfer does not wait for 30 s.
 
 The same model saw that a transfer to its own clearing customer stays in the outbox for good. A clearing customer is now refused as payer or payee, before the debit.
 
 **Test.** `TransferIT.relayContinuesAfterUnavailableJurisdiction` fails without the fix.
 
-**Cost.** A run still waits one timeout per unavailable jurisdiction. A skipped payee who has moved to a serving jurisdiction is paid by a later run, after the outage.
+**Cost.** A run waits one timeout per unavailable jurisdiction, and one per open transfer to a payee there.

@@ -22,5 +22,6 @@ precedes the first exchange of maps. `node add` now deletes the marker `first-st
 **Older copies of the files.** They keep the marker. So in a cluster of one jurisdiction, every node exchanges maps with the oldest node of its region each second, and a node
 that could found a partition admits no peer's link in its first 4 s. By then it has the newer map, whose added nodes are witnesses. `GrownClusterBootstrapIT` got 404 without this.
 It costs a new cluster 4 s, and one handshake per second for each further node of a region.
+At first the node admitted clients in those seconds, whose requests then failed (`DomicileBindingTest`). It now admits them afterwards.
 
 **Limit.** If no added node runs or can reach the first ones in those seconds, their files and messages are those of a new cluster. Only a mandatory founding command could tell them apart.

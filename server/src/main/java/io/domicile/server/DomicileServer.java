@@ -102,7 +102,7 @@ public final class DomicileServer implements AutoCloseable {
     private final CountDownLatch terminated = new CountDownLatch(1);
     private final AtomicReference<String> stopReason = new AtomicReference<>();
 
-    /** Until it completes, the node admits no user, because its disk may lack revocations. */
+    /** Until it completes, the node admits no user, because its disk may lack revocations. It follows {@link #mapDiscovery}. */
     private final CompletableFuture<Void> firstMapExchange = new CompletableFuture<>();
 
     /** Until it completes, the node admits no link of a peer, so it takes no part in a founding. */
@@ -375,7 +375,7 @@ public final class DomicileServer implements AutoCloseable {
                 metrics);
         httpApi = api;
         gossip.exchangeLocalMaps().join();
-        firstMapExchange.complete(null);
+        mapDiscovery.thenRun(() -> firstMapExchange.complete(null));
         bindPort("http_port", listenAddress.httpPort(), address -> api.bind(httpLoops, address));
         if (setup.config.healthPort() != null) {
             bindPort("health_port", setup.config.healthPort(), address -> api.bindHealthPort(serviceLoop, address));

@@ -45,6 +45,9 @@ final class Transfer {
     /** After this long without a reply, a stream is given up once its delta has grown by a round. */
     private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
 
+    /** A full export refuses writes. A stream that has had no reply loses nothing by a restart, so it waits less than a request. */
+    private static final long FIRST_REPLY_TIMEOUT_MILLIS = 2_000;
+
     /** A destination that was rebuilt from one survivor can lack acknowledged chunks, and then never answers the next. */
     private static final long STREAM_TIMEOUT_MILLIS = 60_000;
 
@@ -78,6 +81,7 @@ final class Transfer {
     private long progressChangedBytes;
 
     private boolean finalChunkRead;
+    private boolean hasReply;
 
     /** The last batch has interrupted the scan with changed keys. */
     private boolean isScanInterrupted;
@@ -133,6 +137,7 @@ final class Transfer {
         if (reply.getAttempt() != begunMove.getAttempt() || acknowledgement.getStream() != stream.getStreamId()) {
             return true;
         }
+        hasReply = true;
         if (stream.acknowledgeChunks(acknowledgement)) {
             receiverNodeId = reply.getOriginNodeId();
         }
@@ -211,8 +216,12 @@ final class Transfer {
     }
 
     private boolean isOutgrown(long nowMillis) {
-        return nowMillis - progressMillis > SILENCE_TIMEOUT_MILLIS
-                && (export.isFull() || export.getChangedBytes() - progressChangedBytes > getRoundBytes());
+        long silentMillis = nowMillis - progressMillis;
+        if (export.isFull()) {
+            return silentMillis > (hasReply ? SILENCE_TIMEOUT_MILLIS : FIRST_REPLY_TIMEOUT_MILLIS);
+        }
+        return silentMillis > SILENCE_TIMEOUT_MILLIS
+                && export.getChangedBytes() - progressChangedBytes > getRoundBytes();
     }
 
     private long getMaxKeyMemoryBytes() {

@@ -22,11 +22,12 @@ final class InputGate extends ByteToMessageDecoder {
     private static final int MIN_RECORD_TYPE = 20;
     private static final int MAX_RECORD_TYPE = 23;
 
-    /** The connection limit bounds a buffer up to this size, which holds what one read can add. */
+    /** The connection limit bounds input up to this size, which is more than one read can add. */
     private static final int MAX_UNCHARGED_BYTES = 256 << 10;
 
     private final boolean hasTls;
     private MemoryBudget.@Nullable Account account;
+    private boolean isBufferCharged;
     private boolean isPaused;
     private boolean hasInputEnded;
 
@@ -72,9 +73,10 @@ final class InputGate extends ByteToMessageDecoder {
         int initialBytes = actualReadableBytes();
         super.channelRead(context, message);
         if (account != null) {
-            int capacityBytes = internalBuffer().capacity();
+            // The buffer does not shrink until it is empty.
+            isBufferCharged = actualReadableBytes() > (isBufferCharged ? 0 : MAX_UNCHARGED_BYTES);
             account.recordTransfer(Math.max(0, initialBytes - actualReadableBytes()));
-            if (!account.tryResize(capacityBytes > MAX_UNCHARGED_BYTES ? capacityBytes : 0)) {
+            if (!account.tryResize(isBufferCharged ? internalBuffer().capacity() : 0)) {
                 Connection.resetChannel(context.channel());
             }
         }

@@ -118,9 +118,13 @@ class TransferIT {
 
     @Test
     void relayContinuesAfterUnavailableJurisdiction() throws InterruptedException {
-        for (String id : List.of("eu:outage-payer", "us:outage-payee", "br:outage-payer", "eu:outage-payee")) {
+        for (String id : List.of(
+                "eu:outage-payer", "us:outage-payee", "br:outage-payer", "eu:outage-payee", "eu:outage-emigrant")) {
             openAccount(id);
         }
+        new Curl(CLUSTER, "eu-1", "admin").moveCustomer("eu:outage-emigrant", "us-1");
+        // The outboxes of eu are read first, and this payee has the same issuer as the one who must be paid.
+        service.debitPayer(new Transfer("0", "eu:outage-payer", "eu:outage-emigrant", 3));
         service.debitPayer(new Transfer("1", "eu:outage-payer", "us:outage-payee", 1));
         service.debitPayer(new Transfer("2", "br:outage-payer", "eu:outage-payee", 2));
         TransferService shortTimeoutService = new TransferService(new CustomerRouter(clients, Duration.ofSeconds(5)));

@@ -8,6 +8,7 @@ import io.domicile.core.partition.Export;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +81,28 @@ class AppendingWriterTest {
                                     .getResults(0)
                                     .getVersion()
                             > 0);
+        });
+    }
+
+    @Test
+    void acceptsNewKeysWhileDestinationIsUnreachable() {
+        FaultScript.run(FaultScript.createSettings(CHUNK_BYTES, 500_000), script -> {
+            script.cutLinks((from, to) ->
+                    from.jurisdiction != to.jurisdiction && (from.jurisdiction == US || to.jurisdiction == US));
+            int attempt = script.startMove(EU, US);
+
+            for (int batch = 0; batch < 20; batch++) {
+                Request.Builder write = script.customer.createRequest();
+                for (int index = 0; index < 50; index++) {
+                    write.getTransactionBuilder()
+                            .addOperations(script.createOperation(
+                                    OperationType.OPERATION_TYPE_PUT, batch + "/" + index + "k".repeat(450)));
+                }
+                assertThat(ExpirySteps.sendRequest(script, write.build())).matches(Response::hasTransaction);
+            }
+
+            script.healLinks();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 

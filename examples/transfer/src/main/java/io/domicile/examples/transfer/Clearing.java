@@ -81,28 +81,23 @@ final class Clearing {
         return payOut(transfer.payee(), transfer.getReference(), transfer);
     }
 
-    /**
-     * A failure concerns one transfer or jurisdiction, so it is thrown only after the others are settled. After a timeout, this call skips the
-     * customers whose ids have the same issuer, since each would take as long.
-     */
+    /** A failure concerns one transfer or jurisdiction, so it is thrown only after the others are settled. */
     int relayOutboxes() throws InterruptedException {
         int settledCount = 0;
-        RelayFailures failures = new RelayFailures();
+        List<DomicileException> failures = new ArrayList<>();
         for (String jurisdiction : router.listJurisdictions()) {
-            for (int index = 0; index < CUSTOMER_COUNT; index++) {
-                for (Transfer transfer : readOutbox(getCustomerId(jurisdiction, index), failures)) {
-                    try {
-                        if (!failures.hasTimedOut(transfer.payee())) {
-                            settleTransfer(jurisdiction, transfer);
-                            settledCount++;
-                        }
-                    } catch (DomicileException e) {
-                        failures.addFailure(transfer.payee(), e);
-                    }
+            for (Transfer transfer : readOutboxes(jurisdiction, failures)) {
+                try {
+                    settleTransfer(jurisdiction, transfer);
+                    settledCount++;
+                } catch (DomicileException e) {
+                    failures.add(e);
                 }
             }
         }
-        failures.throwFirst();
+        if (!failures.isEmpty()) {
+            throw failures.get(0);
+        }
         return settledCount;
     }
 
@@ -135,11 +130,25 @@ final class Clearing {
         return false;
     }
 
-    private List<Transfer> readOutbox(String customerId, RelayFailures failures) throws InterruptedException {
+    /** Stops at the first timeout, since each further outbox of an unavailable jurisdiction would take as long. */
+    private List<Transfer> readOutboxes(String jurisdiction, List<DomicileException> failures)
+            throws InterruptedException {
         List<Transfer> transfers = new ArrayList<>();
-        if (failures.hasTimedOut(customerId)) {
-            return transfers;
+        for (int index = 0; index < CUSTOMER_COUNT; index++) {
+            try {
+                transfers.addAll(readOutbox(getCustomerId(jurisdiction, index)));
+            } catch (DomicileException e) {
+                failures.add(e);
+                if (e.isRetryable()) {
+                    break;
+                }
+            }
         }
+        return transfers;
+    }
+
+    private List<Transfer> readOutbox(String customerId) throws InterruptedException {
+        List<Transfer> transfers = new ArrayList<>();
         try {
             for (Optional<ScanQuery> next = Optional.of(ScanQuery.ofPrefix(OUTBOX_PREFIX)); next.isPresent(); ) {
                 ScanQuery query = next.get();
@@ -151,7 +160,7 @@ final class Clearing {
             }
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.CUSTOMER_NOT_FOUND) {
-                failures.addFailure(customerId, e);
+                throw e;
             }
         }
         return transfers;
