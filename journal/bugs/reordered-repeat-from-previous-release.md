@@ -15,4 +15,13 @@ first part has both, so it computes the marker itself. No record is added.
 cannot be reordered. A query between the leaders would find the key, but could not tell a repeat from a refund that reuses it, which 0.4.0 allows.
 `TransactionKeyTest.bothOrdersFromPreviousReleasePayOnce` is expected to fail.
 
+A later tester showed two more cases in which the repeat's first customer has no marker. Its leader then sees only a key and a fingerprint that it has never stored, as for a new transfer.
+
+| Case | Why it stays | Expected to fail |
+|---|---|---|
+| 0.4.0 led that customer during the first call | That leader has stored nothing of the key. | `reorderedRepeatFromPreviousReleasePaysOnceIfThatReleaseLedSecondCustomer`, which omits the later marker instead of running 0.4.0 |
+| That customer was exported and imported | A marker depends on both ids and the cluster secret, so an exported one would not match under a new id or cluster. The customer never stores the key itself, which is contents of the other. | `reorderedRepeatOfImportedKeyFromPreviousReleaseHasNoEffect` |
+
+No fix was built for either. Exported markers would cover an import with the same ids and secret.
+
 **Test.** `TransactionKeyTest.reorderedRepeatFromPreviousReleasePaysOnce`.

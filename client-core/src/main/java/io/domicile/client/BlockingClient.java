@@ -1,6 +1,7 @@
 package io.domicile.client;
 
 import io.domicile.protocol.wire.ExportPage;
+import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import java.util.List;
@@ -221,8 +222,8 @@ public final class BlockingClient {
         return awaitResult(() -> client.readExportPage(customerId, scan, options));
     }
 
-    void importKeys(String customerId, List<String> idempotencyKeys) {
-        awaitResult(() -> client.importKeys(customerId, idempotencyKeys));
+    void importKeys(String customerId, ImportKeys command) {
+        awaitResult(() -> client.importKeys(customerId, command));
     }
 
     private <T> T awaitResult(Supplier<CompletableFuture<T>> request) {

@@ -576,9 +576,7 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getTransaction());
     }
 
-    CompletableFuture<Placement> importKeys(String customerId, List<String> idempotencyKeys) {
-        ImportKeys command =
-                ImportKeys.newBuilder().addAllIdempotencyKeys(idempotencyKeys).build();
+    CompletableFuture<Placement> importKeys(String customerId, ImportKeys command) {
         return sender.sendRequest(
                 () -> encoder.encodeCommand(
                         customerId, Request.newBuilder().setImportKeys(command), RequestOptions.DEFAULT),

@@ -4,6 +4,7 @@ import io.domicile.client.internal.ShardAddress;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.ForcedRebuild;
+import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
@@ -51,9 +52,9 @@ public final class OperatorCalls {
         return client.transactOnCatalog(transaction);
     }
 
-    /** Makes each of {@code idempotencyKeys} that the customer lacks answer with {@code outcome_unknown}. Role app suffices. */
-    public static void importKeys(BlockingClient client, String customerId, List<String> idempotencyKeys) {
-        client.importKeys(customerId, idempotencyKeys);
+    /** Makes each idempotency key of {@code command} that the customer lacks answer with {@code outcome_unknown}. Role app suffices. */
+    public static void importKeys(BlockingClient client, String customerId, ImportKeys command) {
+        client.importKeys(customerId, command);
     }
 
     /** Sends a {@code scan} that has an {@code export_cursor}. Role app suffices. */

@@ -8,7 +8,6 @@ import io.domicile.cli.console.HybridTimeConverter;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
-import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
@@ -92,7 +91,7 @@ public final class BackupExporter {
         }
     }
 
-    private static long exportCustomer(Router router, BackupReader reader, String customerId, OutputStream output)
+    private long exportCustomer(Router router, BackupReader reader, String customerId, OutputStream output)
             throws IOException {
         Map.Entry<String, BackupReader.State> found;
         try {
@@ -119,23 +118,19 @@ public final class BackupExporter {
                 customerId,
                 router.getClient(found.getKey()).computeDigest(customerId),
                 new CustomerWriter.Home(home, placement.getPinned()));
-        writer.writeCustomer(_ -> {
+        try (MutationSorter buffer = new MutationSorter(
+                MutationSorter.selectSpillDirectory(outputFile), MutationSorter.DEFAULT_BUFFER_BYTES)) {
             for (Iterator<StoredRecord> records = found.getValue().records(); records.hasNext(); ) {
-                writer.writeRecord(records.next());
+                buffer.addMutation(records.next());
             }
-        });
+            writer.writeCustomer(buffer::visitRecords);
+        }
         return writer.getRecordCount();
     }
 
     /** Like {@code export}, it omits the idempotency keys while a rollback to release 0.4.0 is possible. */
     private static BackupReader.State readState(BackupReader reader, DomicileClient client, String customerId) {
-        int activeLevel = client.getTopology()
-                .findJurisdiction(client.getJurisdiction())
-                .orElseThrow()
-                .features()
-                .active()
-                .level();
-        return activeLevel >= FeatureSet.RELEASE_0_5_LEVEL
+        return RecordLine.supportsIdempotencyKeys(client)
                 ? reader.readAllRecords(client, customerId)
                 : reader.readCustomer(client, customerId);
     }

@@ -13,6 +13,7 @@ import io.domicile.client.RequestOptions;
 import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ImportKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,13 +106,8 @@ class BatchWriter {
         if (batch.target().pinned()) {
             client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
         }
-        List<String> keys = batch.idempotencyKeys();
-        for (int offset = 0; offset < keys.size(); offset += Limits.MAX_IMPORTED_KEYS) {
-            OperatorCalls.importKeys(
-                    client.asBlocking(),
-                    customerId,
-                    keys.subList(offset, Math.min(keys.size(), offset + Limits.MAX_IMPORTED_KEYS)));
-        }
+        importKeys(client.asBlocking(), batch, /* isSingleCustomer= */ false);
+        importKeys(client.asBlocking(), batch, /* isSingleCustomer= */ true);
         if (!batch.operations().isEmpty()) {
             ConditionalPuts.writeRecords(
                     (operations, options) -> client.asBlocking().transact(customerId, operations, options),
@@ -123,6 +119,21 @@ class BatchWriter {
                     .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
         }
         return batch;
+    }
+
+    private static void importKeys(BlockingClient client, Batch batch, boolean isSingleCustomer) {
+        List<String> keys = batch.idempotencyKeys().stream()
+                .filter(key -> key.isSingleCustomer() == isSingleCustomer)
+                .map(ImportWindow.IdempotencyKey::text)
+                .toList();
+        for (int offset = 0; offset < keys.size(); offset += Limits.MAX_IMPORTED_KEYS) {
+            ImportKeys command = ImportKeys.newBuilder()
+                    .addAllIdempotencyKeys(
+                            keys.subList(offset, Math.min(keys.size(), offset + Limits.MAX_IMPORTED_KEYS)))
+                    .setIsSingleCustomer(isSingleCustomer)
+                    .build();
+            OperatorCalls.importKeys(client, batch.target().customerId(), command);
+        }
     }
 
     /** Returns false if the id is already in use. */

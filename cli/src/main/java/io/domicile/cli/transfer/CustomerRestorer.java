@@ -56,8 +56,14 @@ public final class CustomerRestorer {
     public CustomerRestorer(Router router, String customerId, Consumer<String> confirmer) {
         this(
                 customerId,
-                (puts, options) -> Retries.sendRequest(() ->
-                                router.route(customerId, client -> client.restoreCustomer(customerId, puts, options)))
+                (puts, options) -> Retries.sendRequest(() -> router.routeClient(customerId, client -> {
+                            // A leader of release 0.4.0 would ignore the keys.
+                            requireArgument(
+                                    options.idempotencyKeys().isEmpty() || RecordLine.supportsIdempotencyKeys(client),
+                                    "the file's idempotency keys can be restored only after 'upgrade finalize'; to restore without"
+                                            + " them, remove the fields idempotency_keys and single_customer_keys");
+                            return client.asBlocking().restoreCustomer(customerId, puts, options);
+                        }))
                         .epoch(),
                 confirmer);
     }
@@ -117,11 +123,11 @@ public final class CustomerRestorer {
         hasLine = true;
         versions.combine(batch.versions());
         digests.addAll(batch.digests());
-        for (String key : batch.idempotencyKeys()) {
+        for (ImportWindow.IdempotencyKey key : batch.idempotencyKeys()) {
             if (pendingKeys.size() == Limits.MAX_IMPORTED_KEYS) {
                 sendPart(/* hasMore= */ true);
             }
-            pendingKeys.add(key);
+            pendingKeys.add(key.text());
         }
         for (Operation put : batch.operations()) {
             if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link RecordLine}s of one exported customer. */
 final class CustomerWriter {
-    /** Passes each record to {@link #writeRecord}. */
+    /** Passes each of its records to {@code consumer}, in key order. */
     @FunctionalInterface
     interface RecordSource {
-        void writeRecords(CustomerWriter writer) throws IOException;
+        void visitRecords(MutationSorter.RecordConsumer consumer) throws IOException;
     }
 
     record Home(String region, boolean pinned) {
@@ -36,42 +36,49 @@ final class CustomerWriter {
 
     private final OutputStream output;
     private final String customerId;
-    private final Digest digest;
+    private final @Nullable Digest digest;
     private final Home home;
+
+    /** The first record's line gets the idempotency keys. A line of their own would break a reader that expects only records. */
     private final List<String> pendingKeys = new ArrayList<>();
+
+    private final List<String> pendingSingleCustomerKeys = new ArrayList<>();
     private int pendingKeyBytes;
-
-    /** The last line, which gets the idempotency keys. A line of their own would break a reader that expects only records. */
-    private @Nullable RecordLine pendingLine;
-
     private long recordCount;
     private long byteCount;
 
-    CustomerWriter(OutputStream output, String customerId, Digest digest, Home home) {
+    /** {@code digest} is null if the versions are not those of the customer at its home. */
+    CustomerWriter(OutputStream output, String customerId, @Nullable Digest digest, Home home) {
         this.output = output;
         this.customerId = customerId;
         this.digest = digest;
         this.home = home;
     }
 
-    /** A customer who is pinned or has no record gets a line without a key. */
+    /**
+     * The idempotency keys precede the records, so that an import serves no effect without its key. A customer who is pinned or has
+     * no record gets a line without a key.
+     *
+     * @param records is visited twice, because the system records are its last
+     */
     void writeCustomer(RecordSource records) throws IOException {
-        pendingLine = home.pinned() ? RecordLine.createKeylessLine(customerId, home.region(), true) : null;
-        records.writeRecords(this);
-        writePendingLine();
+        if (home.pinned()) {
+            writeLine(RecordLine.createKeylessLine(customerId, home.region(), true));
+        }
+        records.visitRecords(this::addIdempotencyKey);
+        records.visitRecords(this::writeRecord);
+        if (byteCount == 0 || pendingKeyBytes > 0) {
+            writeKeylessLine();
+        }
     }
 
-    /** Takes the records in key order. Of the system records, it keeps only the idempotency keys. */
-    void writeRecord(StoredRecord record) throws IOException {
+    private void writeRecord(StoredRecord record) throws IOException {
         if (SystemKeys.isSystemKey(record.getKey())) {
-            addIdempotencyKey(record);
             return;
-        } else if (pendingLine != null) {
-            writePendingLine();
         }
         ByteString value = record.getValue();
         boolean isText = value.isValidUtf8();
-        pendingLine = new RecordLine(
+        writeLine(new RecordLine(
                 customerId,
                 home.region(),
                 record.getKey().toStringUtf8(),
@@ -83,7 +90,8 @@ final class CustomerWriter {
                         .orElse(null),
                 null,
                 null,
-                null);
+                null,
+                null));
         recordCount++;
     }
 
@@ -100,19 +108,23 @@ final class CustomerWriter {
         String key = ResultKeys.findIdempotencyKey(systemKey);
         if (key != null && StoredResults.isExported(result)) {
             if (pendingKeyBytes + systemKey.size() > MAX_KEY_BYTES_PER_LINE) {
-                writePendingLine();
+                writeKeylessLine();
             }
-            pendingKeys.add(key);
+            (StoredResults.isSingleCustomer(result) ? pendingSingleCustomerKeys : pendingKeys).add(key);
             pendingKeyBytes += systemKey.size();
         }
     }
 
-    private void writePendingLine() throws IOException {
-        RecordLine line =
-                pendingLine != null ? pendingLine : RecordLine.createKeylessLine(customerId, home.region(), null);
-        byte[] json =
-                StrictJson.encode(pendingKeys.isEmpty() ? line : line.copyWithIdempotencyKeys(pendingKeys, digest));
-        pendingLine = null;
+    private void writeKeylessLine() throws IOException {
+        writeLine(RecordLine.createKeylessLine(customerId, home.region(), null));
+    }
+
+    private void writeLine(RecordLine line) throws IOException {
+        byte[] json = StrictJson.encode(
+                pendingKeyBytes == 0
+                        ? line
+                        : line.copyWithIdempotencyKeys(pendingKeys, pendingSingleCustomerKeys, digest));
+        pendingSingleCustomerKeys.clear();
         pendingKeys.clear();
         pendingKeyBytes = 0;
         output.write(json);

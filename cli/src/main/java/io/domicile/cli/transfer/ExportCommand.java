@@ -119,7 +119,13 @@ public final class ExportCommand implements Callable<Integer> {
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
-                new Exporter(router, executor, output, progress, selectSpillDirectory(), selectRecords())
+                new Exporter(
+                                router,
+                                executor,
+                                output,
+                                progress,
+                                MutationSorter.selectSpillDirectory(outputFile),
+                                selectRecords())
                         .exportCustomers(customers);
                 if (file != null) {
                     file.publishFile();
@@ -141,13 +147,6 @@ public final class ExportCommand implements Callable<Integer> {
             return Exporter.Selection.DUPLICATE;
         }
         return includesQuarantined ? Exporter.Selection.SERVED_OR_QUARANTINED : Exporter.Selection.SERVED;
-    }
-
-    /** Unlike {@code /tmp}, {@code /var/tmp} is not in memory. */
-    private Path selectSpillDirectory() {
-        return outputFile != null
-                ? outputFile.resolveSibling(".")
-                : Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
     }
 
     private InputStream openCustomerIds() throws IOException {

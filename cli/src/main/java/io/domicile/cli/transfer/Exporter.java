@@ -44,8 +44,6 @@ final class Exporter {
     /** A first page above the prefetch's limit is fetched at most this many customers ahead of the output. */
     private static final int MAX_LARGE_PAGES = 4;
 
-    private static final int MAX_SORT_BUFFER_BYTES = 16 << 20;
-
     private final Router router;
     private final Executor executor;
     private final CheckedOutputStream output;
@@ -224,7 +222,7 @@ final class Exporter {
 
     private void finishExport(UnfinishedExport export) throws IOException {
         String customerId = export.customerId();
-        try (MutationSorter sorter = new MutationSorter(spillDirectory, MAX_SORT_BUFFER_BYTES)) {
+        try (MutationSorter sorter = new MutationSorter(spillDirectory, MutationSorter.DEFAULT_BUFFER_BYTES)) {
             ExportPages.readPages(
                     export.page(),
                     cursor -> {
@@ -234,8 +232,8 @@ final class Exporter {
                     },
                     sorter);
             CustomerWriter writer = createWriter(export, output);
-            writer.writeCustomer(_ -> sorter.visitRecords(record -> {
-                writer.writeRecord(record);
+            writer.writeCustomer(consumer -> sorter.visitRecords(record -> {
+                consumer.acceptRecord(record);
                 progress.reportProgress(windowRecordCount + writer.getRecordCount());
             }));
             countOutput(writer.getRecordCount(), writer.getByteCount());
@@ -277,7 +275,10 @@ final class Exporter {
     }
 
     private CustomerWriter createWriter(UnfinishedExport export, OutputStream target) {
-        Digest digest = router.getClient(export.jurisdiction()).computeDigest(export.customerId());
+        // A duplicate has the digest of the customer at its home, but unrelated versions.
+        Digest digest = selection == Selection.DUPLICATE
+                ? null
+                : router.getClient(export.jurisdiction()).computeDigest(export.customerId());
         return new CustomerWriter(target, export.customerId(), digest, findHome(export));
     }
 
@@ -286,10 +287,11 @@ final class Exporter {
         ByteString.Output lines = ByteString.newOutput();
         CustomerWriter writer = createWriter(export, lines);
         try {
-            writer.writeCustomer(_ -> {
-                for (StoredRecord record :
-                        Change.parseFrom(export.page().getMutations()).getMutationsList()) {
-                    writer.writeRecord(record);
+            List<StoredRecord> records =
+                    Change.parseFrom(export.page().getMutations()).getMutationsList();
+            writer.writeCustomer(consumer -> {
+                for (StoredRecord record : records) {
+                    consumer.acceptRecord(record);
                 }
             });
         } catch (IOException e) {

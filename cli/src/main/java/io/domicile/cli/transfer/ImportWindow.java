@@ -45,8 +45,15 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     private static final int MAX_WINDOW_BYTES = 32 << 20;
     private static final int BATCH_BYTES = 512 << 10;
 
-    /** The customer of a line, and its fields {@code home} and {@code pinned}. */
-    record Target(String customerId, @Nullable String home, boolean pinned) {}
+    /**
+     * The customer of a line, and its fields {@code home} and {@code pinned}.
+     *
+     * @param hasIdempotencyKeys makes the keys precede the records of later lines, and their refusal reject no line without keys
+     */
+    record Target(String customerId, @Nullable String home, boolean pinned, boolean hasIdempotencyKeys) {}
+
+    /** An element of the field {@code idempotency_keys}, or of {@code single_customer_keys}. */
+    record IdempotencyKey(String text, boolean isSingleCustomer) {}
 
     /**
      * One transaction.
@@ -66,7 +73,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             List<Long> lineNumbers,
             Map<String, List<Long>> lineNumbersByKey,
             LongSummaryStatistics versions,
-            List<String> idempotencyKeys,
+            List<IdempotencyKey> idempotencyKeys,
             Set<String> digests) {
         /** Returns an empty batch of the same target and window. */
         private Batch createSuccessor() {
@@ -96,7 +103,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             @Nullable Operation operation,
             int byteCount,
             long version,
-            List<String> idempotencyKeys,
+            List<IdempotencyKey> idempotencyKeys,
             @Nullable String digest)
             implements ParsedLine {}
 
@@ -169,9 +176,12 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             return new Bracket();
         }
         RecordLine fields = parseFields(element, bytes);
-        Target target = new Target(fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()));
+        List<IdempotencyKey> idempotencyKeys = new ArrayList<>();
+        addIdempotencyKeys(fields.idempotencyKeys(), /* isSingleCustomer= */ false, idempotencyKeys);
+        addIdempotencyKeys(fields.singleCustomerKeys(), /* isSingleCustomer= */ true, idempotencyKeys);
+        Target target = new Target(
+                fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()), !idempotencyKeys.isEmpty());
         requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
-        List<String> idempotencyKeys = validateIdempotencyKeys(fields);
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
@@ -195,13 +205,14 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 fields.digest());
     }
 
-    private static List<String> validateIdempotencyKeys(RecordLine fields) {
-        List<String> keys = Objects.requireNonNullElse(fields.idempotencyKeys(), List.of());
-        for (String key : keys) {
-            requireArgument(key != null && !key.isEmpty(), "field 'idempotency_keys' has an empty or null element");
+    private static void addIdempotencyKeys(
+            @Nullable List<String> field, boolean isSingleCustomer, List<IdempotencyKey> keys) {
+        String name = isSingleCustomer ? "single_customer_keys" : "idempotency_keys";
+        for (String key : Objects.requireNonNullElse(field, List.<String>of())) {
+            requireArgument(key != null && !key.isEmpty(), "field '" + name + "' has an empty or null element");
             requireSize("idempotency key", Contents.ofUtf8(key), Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+            keys.add(new IdempotencyKey(key, isSingleCustomer));
         }
-        return keys;
     }
 
     /** Database shells print a JSON array with one element per line. */
@@ -280,7 +291,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         batches.add(batch);
         long byteCount = 0;
         // By the number of the overriding line. Its batch reports the overridden ones too.
-        Map<Long, List<String>> overriddenLineKeys = new HashMap<>();
+        Map<Long, List<IdempotencyKey>> overriddenLineKeys = new HashMap<>();
         for (Entry entry : entries) {
             if (entry.key() != null) {
                 lineNumbersByKey

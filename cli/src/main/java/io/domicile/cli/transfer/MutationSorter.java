@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a sequence of mutations into the records that they leave, in key order. It is an external merge sort. */
 final class MutationSorter implements Closeable {
+    static final int DEFAULT_BUFFER_BYTES = 16 << 20;
+
     /** The objects of one buffered mutation. */
     private static final int MUTATION_OVERHEAD_BYTES = 192;
 
@@ -41,6 +43,13 @@ final class MutationSorter implements Closeable {
         this.maxBufferedBytes = maxBufferedBytes;
     }
 
+    /** Unlike {@code /tmp}, {@code /var/tmp} is not in memory. */
+    static Path selectSpillDirectory(@Nullable Path outputFile) {
+        return outputFile != null
+                ? outputFile.resolveSibling(".")
+                : Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+    }
+
     /** Overrides the earlier mutations of the same key. */
     void addMutation(StoredRecord mutation) throws IOException {
         StoredRecord previous = bufferedMutations.put(mutation.getKey(), mutation);
@@ -51,6 +60,7 @@ final class MutationSorter implements Closeable {
         }
     }
 
+    /** Can be called repeatedly. */
     void visitRecords(RecordConsumer consumer) throws IOException {
         RecordConsumer deletionFilter = mutation -> {
             if (!mutation.getDeleted()) {

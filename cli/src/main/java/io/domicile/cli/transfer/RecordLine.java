@@ -1,7 +1,9 @@
 package io.domicile.cli.transfer;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.domicile.client.DomicileClient;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.server.json.RefusesNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAt the deadline of the record, in RFC 3339 format
  * @param pinned if true, the customer is pinned to {@code home}
  * @param idempotencyKeys keys that the customer has used, whichever records they have written
- * @param digest written with {@code idempotencyKeys}; it tells a restore whether the versions are those of its customer and cluster
+ * @param singleCustomerKeys further such keys, of which none is that of a transaction across customers
+ * @param digest written with the keys; it tells a restore whether the versions are those of its customer and cluster
  */
-@RefusesNull(except = {"value", "value_base64", "version", "expires_at", "pinned", "idempotency_keys", "digest", "_id"})
+@RefusesNull(
+        except = {
+            "value",
+            "value_base64",
+            "version",
+            "expires_at",
+            "pinned",
+            "idempotency_keys",
+            "single_customer_keys",
+            "digest",
+            "_id"
+        })
 @JsonIgnoreProperties("_id") // mongoexport writes it in every line.
 record RecordLine(
         String customer,
@@ -29,15 +43,37 @@ record RecordLine(
         @Nullable String expiresAt,
         @Nullable Boolean pinned,
         @Nullable List<String> idempotencyKeys,
+        @Nullable List<String> singleCustomerKeys,
         @Nullable String digest) {
-    /** Returns a line without a record. */
-    static RecordLine createKeylessLine(String customer, String home, @Nullable Boolean pinned) {
-        return new RecordLine(customer, home, null, null, null, null, null, pinned, null, null);
+    /** Returns whether all nodes of the jurisdiction of {@code client} store the idempotency keys of a line, with no rollback to follow. */
+    static boolean supportsIdempotencyKeys(DomicileClient client) {
+        int activeLevel = client.getTopology()
+                .findJurisdiction(client.getJurisdiction())
+                .orElseThrow()
+                .features()
+                .active()
+                .level();
+        return activeLevel >= FeatureSet.RELEASE_0_5_LEVEL;
     }
 
-    RecordLine copyWithIdempotencyKeys(List<String> keys, Digest customerDigest) {
+    /** Returns a line without a record. */
+    static RecordLine createKeylessLine(String customer, String home, @Nullable Boolean pinned) {
+        return new RecordLine(customer, home, null, null, null, null, null, pinned, null, null, null);
+    }
+
+    RecordLine copyWithIdempotencyKeys(List<String> keys, List<String> singleKeys, @Nullable Digest customerDigest) {
         return new RecordLine(
-                customer, home, key, value, valueBase64, version, expiresAt, pinned, keys, customerDigest.toString());
+                customer,
+                home,
+                key,
+                value,
+                valueBase64,
+                version,
+                expiresAt,
+                pinned,
+                keys.isEmpty() ? null : keys,
+                singleKeys.isEmpty() ? null : singleKeys,
+                customerDigest == null ? null : customerDigest.toString());
     }
 
     /** Omits the contents. */

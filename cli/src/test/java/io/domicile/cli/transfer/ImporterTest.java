@@ -8,6 +8,8 @@ import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.transfer.ImportWindow.Batch;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.ByteArrayInputStream;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ImporterTest {
     private static final String LINE = formatLine(0, "value");
+    private static final String LINE_WITH_KEYS = LINE.replace("}", ", \"idempotency_keys\": [\"pay-1\"]}");
 
     private final ByteArrayOutputStream errorOutput = new ByteArrayOutputStream();
 
@@ -79,6 +83,39 @@ class ImporterTest {
         assertThat(summary.rejectedCount()).isEqualTo(2);
         assertThat(errorOutput.toString(StandardCharsets.UTF_8))
                 .containsSubsequence("condition_failed: line 1", "condition_failed: line 3");
+    }
+
+    @Test
+    void writesRecordsOnlyAfterIdempotencyKeysOfEarlierLine() throws IOException {
+        AtomicBoolean hasStoredKeys = new AtomicBoolean();
+        AtomicLong earlyBatchCount = new AtomicLong();
+        String records = IntStream.range(0, 1_000)
+                .mapToObj(index -> LINE.replace(": \"key", ": \"key" + index))
+                .collect(Collectors.joining());
+
+        TransferProgress.Summary summary = runImport(LINE_WITH_KEYS + records, batch -> {
+            if (!batch.idempotencyKeys().isEmpty()) {
+                Polling.sleep(Duration.ofMillis(200));
+                hasStoredKeys.set(true);
+            } else if (!hasStoredKeys.get()) {
+                earlyBatchCount.incrementAndGet();
+            }
+        });
+
+        assertThat(summary.recordCount()).isEqualTo(1_001);
+        assertThat(earlyBatchCount.get()).isZero();
+    }
+
+    @Test
+    void rejectsOnlyLineWhoseIdempotencyKeysAreRefused() throws IOException {
+        TransferProgress.Summary summary = runImport(LINE_WITH_KEYS + LINE.replace(": \"key", ": \"other"), batch -> {
+            if (!batch.idempotencyKeys().isEmpty()) {
+                throw new DomicileException(ErrorCode.CONDITION_FAILED, "the upgrade is not finalized");
+            }
+        });
+
+        assertThat(summary.recordCount()).isOne();
+        assertThat(summary.rejectedCount()).isOne();
     }
 
     @Test

@@ -45,6 +45,22 @@ public final class StoredResults {
         return !response.hasPlacement() && !response.hasMove();
     }
 
+    /** Returns whether the idempotency key of {@code record} is known not to be that of a transaction across customers. */
+    public static boolean isSingleCustomer(StoredRecord record) {
+        return decodeResult(record).getIsSingleCustomer();
+    }
+
+    /** Returns what an export page has of {@code record}. */
+    public static StoredRecord removeResult(StoredRecord record) {
+        StoredResult result = StoredResult.newBuilder()
+                .setIsSingleCustomer(isSingleCustomer(record))
+                .build();
+        return record.toBuilder()
+                .setValue(result.toByteString())
+                .clearExpiresAtMillis()
+                .build();
+    }
+
     public static StoredRecord dropLargeResponse(StoredRecord record) {
         return replaceResponse(record, "an earlier attempt has run, and a restore has dropped its large result");
     }

@@ -77,7 +77,7 @@ public final class Export implements ChangeObserver {
     }
 
     /**
-     * Exempts the idempotency keys that outlast {@code watermarkMillis} from {@link #omitSystemKeys}. Their records have no value. The
+     * Exempts the idempotency keys that outlast {@code watermarkMillis} from {@link #omitSystemKeys}. Their records have no result. The
      * call precedes the first read.
      */
     public void includeIdempotencyKeys(long watermarkMillis) {
@@ -223,13 +223,9 @@ public final class Export implements ChangeObserver {
         } else if (!Deadlines.isDead(record.getExpiresAtMillis(), keyWatermarkMillis)) {
             StoredRecord result = record.toMessage();
             if (StoredResults.isExported(result)) {
-                target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, removeResult(result));
+                target.writeMessage(Change.MUTATIONS_FIELD_NUMBER, StoredResults.removeResult(result));
             }
         }
-    }
-
-    private static StoredRecord removeResult(StoredRecord result) {
-        return result.toBuilder().clearValue().clearExpiresAtMillis().build();
     }
 
     /** The scan omits changed keys, so that it ends even if a writer appends faster than the receiver takes records. */
@@ -277,7 +273,7 @@ public final class Export implements ChangeObserver {
         memoryBytes -= KEY_OVERHEAD_BYTES + changed.getKey().size();
         StoredRecord record = customers.getStore().getRecord(digest, changed.getKey());
         if (record != null && omitsSystemKeys && SystemKeys.isSystemKey(record.getKey())) {
-            record = StoredResults.isExported(record) ? removeResult(record) : null;
+            record = StoredResults.isExported(record) ? StoredResults.removeResult(record) : null;
         }
         // No earlier header has this version, so a delta from any of them includes the deletion.
         return record != null

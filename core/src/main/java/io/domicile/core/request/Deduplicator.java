@@ -203,7 +203,7 @@ final class Deduplicator {
         }
         List<ByteString> partFingerprints = request.getPart().getKeyLookup().getFingerprintsList();
         if (ImportedKeys.lacksFingerprint(record.getValue())) {
-            return KeyMarkers.POSSIBLY_REORDERED;
+            return StoredResults.isSingleCustomer(record.toMessage()) ? null : KeyMarkers.POSSIBLY_REORDERED;
         } else if (partFingerprints.isEmpty()) {
             return KeyMarkers.FIRST_KEY_FOUND;
         }
@@ -308,6 +308,9 @@ final class Deduplicator {
         resultWriter.writeBool(
                 StoredResult.HAS_NO_GET_FIELD_NUMBER,
                 isStoredUnderKey(request, failure) && request.hasTransaction() && !hasGet(request));
+        resultWriter.writeBool(
+                StoredResult.IS_SINGLE_CUSTOMER_FIELD_NUMBER,
+                isStoredUnderKey(request, failure) && request.hasTransaction() && !request.hasPart());
         record.getValue().wrap(resultWriter.getSlice());
         // A delta selects records by version, and only a successful transaction has raised the header's.
         long version =
@@ -416,7 +419,7 @@ final class Deduplicator {
         return otherKey != null && reader.readRecord(otherKey, record);
     }
 
-    private static long readCounter(Slice encodedResult) {
+    static long readCounter(Slice encodedResult) {
         ProtoReader reader = new ProtoReader().wrap(encodedResult);
         while (reader.hasRemaining()) {
             int tag = reader.readTag();
@@ -447,7 +450,9 @@ final class Deduplicator {
                 return Failures.createInvalid("the request id was already used for another command");
             }
             counters.count(Counter.RESULTS_REPLAYED);
-            return response;
+            return response.hasFailure() && response.getFailure().getCode() == FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN
+                    ? Failures.markPermanent(response)
+                    : response;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a stored result does not decode", e);
         }

@@ -38,9 +38,15 @@ final class Failures {
     }
 
     static Response.Builder createPossiblyUndone() {
-        return create(
+        return markPermanent(create(
                 FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
-                "the write of this idempotency key has run, and a restore may have undone it; check the records");
+                "the write of this idempotency key has run, and a restore may have undone it; check the records"));
+    }
+
+    /** Marks the failure in {@code response} as one that every attempt gets, so that the client sends no further attempt. */
+    static Response.Builder markPermanent(Response.Builder response) {
+        response.getFailureBuilder().setFenced(true);
+        return response;
     }
 
     static Response.Builder createUnavailable(String detail) {

@@ -19,7 +19,9 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands on legal holds. Their names are a record, and the placement has what they forbid. */
@@ -108,6 +110,24 @@ public final class HoldCommands {
                 .setKey(SystemKeys.HOLDS)
                 .setVersion(change.getHeader().getVersion() + 1)
                 .setValue(HoldList.newBuilder().addAllHolds(holds).build().toByteString())
+                .build();
+    }
+
+    /** Returns the holds of two states of the record whose order is unknown. A hold that either has is kept, in its stricter form. */
+    static StoredRecord mergeHolds(StoredRecord first, StoredRecord second) {
+        Map<String, LegalHold> holdsByName = new LinkedHashMap<>();
+        for (StoredRecord record : List.of(first, second)) {
+            for (LegalHold hold : Slice.copyOf(record.getValue())
+                    .parseMessage(HoldList.parser())
+                    .getHoldsList()) {
+                holdsByName.merge(hold.getName(), hold, (known, other) -> known.getBlocksMove() ? known : other);
+            }
+        }
+        return first.toBuilder()
+                .setValue(HoldList.newBuilder()
+                        .addAllHolds(holdsByName.values())
+                        .build()
+                        .toByteString())
                 .build();
     }
 

@@ -16,31 +16,33 @@ import org.jspecify.annotations.Nullable;
  * customer id and the cluster. So such a key has no fingerprint, and answers every request with {@code outcome_unknown}.
  */
 final class ImportedKeys {
-    private static final ByteString RESULT = StoredResult.newBuilder()
+    private static final StoredResult RESULT = StoredResult.newBuilder()
             .setResponse(Failures.create(
                             FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
                             "an earlier attempt ran before an export of the customer; check the records")
                     .build()
                     .toByteString())
-            .build()
-            .toByteString();
+            .build();
 
     private ImportedKeys() {}
 
     /** Adds a result to {@code change} for each of {@code keys} whose record {@code reader} does not find. */
     static void addResults(
             List<String> keys,
+            boolean isSingleCustomer,
             Function<ByteString, @Nullable StoredRecord> reader,
             long version,
             long retentionMillis,
             Change.Builder change) {
+        ByteString result =
+                RESULT.toBuilder().setIsSingleCustomer(isSingleCustomer).build().toByteString();
         keys.stream()
                 .distinct()
                 .map(key -> SystemKeys.FIRST_RESULT.concat(ByteString.copyFromUtf8(key)))
                 .filter(key -> reader.apply(key) == null)
                 .forEach(key -> change.addMutations(StoredRecord.newBuilder()
                         .setKey(key)
-                        .setValue(RESULT)
+                        .setValue(result)
                         .setVersion(version)
                         .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + retentionMillis)));
     }

@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
@@ -8,6 +9,7 @@ import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.PeerMessage;
@@ -86,16 +88,28 @@ final class PeerSalvage {
         }
     }
 
-    /** An unreadable block can uncover an earlier state of a record, so the highest version counts. */
-    private static SalvageReply mergeReplies(List<SalvageReply> replies, long watermarkMillis) {
+    /** An unreadable block can uncover an earlier state of a record, so the highest version counts. Holds and failures raise no version. */
+    private static StoredRecord mergeStates(StoredRecord first, StoredRecord second) {
+        if (first.getVersion() != second.getVersion() || first.equals(second)) {
+            return second.getVersion() > first.getVersion() ? second : first;
+        } else if (first.getKey().equals(SystemKeys.HOLDS)) {
+            return HoldCommands.mergeHolds(first, second);
+        }
+        return ResultKeys.isResultKey(Slice.copyOf(first.getKey()))
+                        && Long.compareUnsigned(
+                                        Deduplicator.readCounter(Slice.copyOf(second.getValue())),
+                                        Deduplicator.readCounter(Slice.copyOf(first.getValue())))
+                                > 0
+                ? second
+                : first;
+    }
+
+    static SalvageReply mergeReplies(List<SalvageReply> replies, long watermarkMillis) {
         NavigableMap<ByteString, StoredRecord> recordsByKey =
                 new TreeMap<>(ByteString.unsignedLexicographicalComparator());
         for (SalvageReply reply : replies) {
             for (StoredRecord record : reply.getRecordsList()) {
-                recordsByKey.merge(
-                        record.getKey(),
-                        record,
-                        (first, second) -> second.getVersion() > first.getVersion() ? second : first);
+                recordsByKey.merge(record.getKey(), record, PeerSalvage::mergeStates);
             }
         }
         SalvagedResults results = new SalvagedResults(watermarkMillis);

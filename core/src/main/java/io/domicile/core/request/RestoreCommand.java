@@ -278,7 +278,13 @@ final class RestoreCommand {
                         .setExpiresAtMillis(expiryMillis));
             }
         }
-        ImportedKeys.addResults(part.getIdempotencyKeysList(), reader, version, keyRetentionMillis, change);
+        ImportedKeys.addResults(
+                part.getIdempotencyKeysList(),
+                /* isSingleCustomer= */ false,
+                reader,
+                version,
+                keyRetentionMillis,
+                change);
         if (addsEarlierVersion && !change.getClear()) {
             // A delta would miss those results. None spans a mutation of version 0.
             change.addMutations(createIdRecord(part));

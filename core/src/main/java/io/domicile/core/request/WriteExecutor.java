@@ -429,6 +429,7 @@ final class WriteExecutor {
         }
         ImportedKeys.addResults(
                 command.getIdempotencyKeysList(),
+                command.getIsSingleCustomer(),
                 customer::getLatestRecord,
                 change.getHeader().getVersion() + 1,
                 deduplicator.computeKeyRetentionMillis(),

@@ -1,9 +1,13 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.Operation;
+import io.domicile.client.Part;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
 import io.domicile.testing.harness.Marker;
@@ -71,7 +75,7 @@ class ImportExportIT {
 
     /** The keys need several lines, import requests and export pages. */
     @Test
-    void exportsImportedIdempotencyKeysWithLastRecord() throws IOException {
+    void exportsImportedIdempotencyKeysBeforeRecords() throws IOException {
         List<String> keys = IntStream.range(0, 5_000)
                 .mapToObj(index -> "%0250d".formatted(index))
                 .toList();
@@ -90,14 +94,46 @@ class ImportExportIT {
                 .lines()
                 .toList();
 
-        assertThat(lines.get(0)).contains("\"key\":\"a\"").doesNotContain("idempotency_keys");
-        assertThat(lines.get(1)).contains("\"key\":\"b\",\"value\":\"2\"", "idempotency_keys", "digest");
-        assertThat(lines.subList(2, lines.size())).hasSize(2).noneMatch(line -> line.contains("\"key\""));
+        assertThat(lines).hasSize(4);
+        assertThat(lines.subList(0, 2)).noneMatch(line -> line.contains("\"key\""));
+        assertThat(lines.get(2)).contains("\"key\":\"a\"", "idempotency_keys", "digest");
+        assertThat(lines.get(3)).contains("\"key\":\"b\",\"value\":\"2\"").doesNotContain("idempotency_keys");
         assertThat(Pattern.compile("\\d{250}")
                         .matcher(String.join("", lines))
                         .results()
                         .map(MatchResult::group))
                 .isEqualTo(keys);
+    }
+
+    @Test
+    void importedKeyRefusesOtherFirstCustomerOnlyAfterTransactionAcrossCustomers() throws IOException {
+        try (DomicileClient client = CLUSTER.openClient("us-1", "admin")) {
+            BlockingClient blockingClient = client.asBlocking();
+            blockingClient.createCustomer("us:key-buyer", "us-1");
+            blockingClient.createCustomer("us:key-shop", "us-1");
+            Part buyer = Part.of("us:key-buyer", Operation.add("balance", -1));
+            Part shop = Part.of("us:key-copy", Operation.add("balance", 1));
+            RequestOptions invoiceKey = RequestOptions.withIdempotencyKey("invoice");
+            RequestOptions transferKey = RequestOptions.withIdempotencyKey("transfer");
+            blockingClient.transact("us:key-shop", List.of(Operation.add("invoices", 1)), invoiceKey);
+            blockingClient.transactAcross(
+                    List.of(Part.of("us:key-shop", Operation.add("balance", 1)), buyer), transferKey);
+            String exported =
+                    CLUSTER.runCommand("export", "us:key-shop").requireSuccess().stdout();
+            Path file =
+                    Files.writeString(directory.resolve("input.jsonl"), exported.replace("us:key-shop", "us:key-copy"));
+            CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+            blockingClient.transactAcross(List.of(buyer, shop), invoiceKey);
+
+            assertThatThrownBy(() -> blockingClient.transactAcross(List.of(buyer, shop), transferKey))
+                    .hasMessageContaining("before an export");
+            assertThatThrownBy(() ->
+                            blockingClient.transact("us:key-copy", List.of(Operation.add("invoices", 1)), invoiceKey))
+                    .hasMessageContaining("before an export");
+            assertThat(new Curl(CLUSTER, "us-1", "app").getRecord("us:key-buyer", "balance"))
+                    .isEqualTo("-2");
+        }
     }
 
     @Test

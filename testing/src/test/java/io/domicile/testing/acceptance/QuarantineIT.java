@@ -39,6 +39,8 @@ class QuarantineIT {
         CLUSTER.killAndBackUp(directory.resolve("older"), REGIONS);
         CLUSTER.startAllNodes();
         createCustomer(europe, "eu:reused", FIRST_VALUE.getText());
+        europe.sendRequest("PUT", "eu:reused/records/keyed", "--header", "Idempotency-Key: put-1", "--data-binary", "1")
+                .requireStatus(200);
         europe.moveCustomer("eu:reused", "us-1");
         Path receipt = Files.writeString(
                 directory.resolve("receipt.json"),
@@ -103,7 +105,8 @@ class QuarantineIT {
         assertThat(CLUSTER.runCommand("export", "eu:reused", "--duplicate", "--region", "us-1")
                         .requireSuccess()
                         .stdout())
-                .contains(FIRST_VALUE.getText());
+                .contains(FIRST_VALUE.getText(), "put-1")
+                .doesNotContain("digest");
         assertThat(hasFirstValueInUs()).isTrue();
         assertThat(CLUSTER.runCommand("customer", "erase-duplicate", "eu:reused", "eu", "--yes")
                         .stderr())

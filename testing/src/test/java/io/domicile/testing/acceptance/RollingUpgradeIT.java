@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,12 @@ class RollingUpgradeIT {
             checkFeatures(PREVIOUS, transfers);
             upgradeRegions(1);
             assertLevels("2", "1", "1");
+            Path fileWithKeys = Files.writeString(
+                    directory.resolve("keys.jsonl"),
+                    "{\"customer\": \"eu:purged-0\", \"idempotency_keys\": [\"pay-1\"]}");
+            assertThat(CLUSTER.runCommand("customer", "restore", "eu:purged-0", fileWithKeys.toString())
+                            .stderr())
+                    .contains("only after 'upgrade finalize'", "nothing was changed");
             assertThat(CLUSTER.runCommand("upgrade", "finalize").stderr())
                     .contains("check_failed", "us-2-0 runs without feature level 2");
             runCommand(CURRENT, "local", "restart", AGENT).requireSuccess();

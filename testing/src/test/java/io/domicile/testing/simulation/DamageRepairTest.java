@@ -491,7 +491,7 @@ class DamageRepairTest {
             assertThat(List.of(
                             sendKeyedPut(script, "large", "possibly entered into the file"),
                             sendKeyedPut(script, "other", "possibly deleted")))
-                    .allMatch(Response::hasFailure)
+                    .allMatch(response -> response.getFailure().getFenced())
                     .map(response -> response.getFailure().getCode())
                     .containsOnly(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
         });

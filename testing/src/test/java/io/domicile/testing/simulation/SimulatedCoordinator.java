@@ -25,6 +25,9 @@ final class SimulatedCoordinator {
     /** New transactions have no marker, so a successful one stores what that of a client of release 0.4.0 does. */
     boolean omitsMarkers;
 
+    /** Only the first part of a new transaction stores a marker, as if release 0.4.0 led the other customers. */
+    boolean omitsLaterMarkers;
+
     /** New transactions are those of the HTTP API. */
     boolean isGateway;
 
@@ -82,18 +85,20 @@ final class SimulatedCoordinator {
         TransactionParts transaction = new TransactionParts(
                 parts.stream().map(part -> new Slice().wrap(part.toByteArray())).toList(), digester, isGateway);
         if (omitsMarkers) {
-            clearMarker(transaction);
+            clearMarker(transaction, "marker");
+        } else if (omitsLaterMarkers) {
+            clearMarker(transaction, "laterPartMarker");
         }
         coordinator.startTransaction(transaction, outcome -> events.scheduleNanos(1, () -> finishCall(call, outcome)));
     }
 
-    private static void clearMarker(TransactionParts transaction) {
+    private static void clearMarker(TransactionParts transaction, String fieldName) {
         try {
-            Field marker = TransactionParts.class.getDeclaredField("marker");
+            Field marker = TransactionParts.class.getDeclaredField(fieldName);
             marker.setAccessible(true);
             marker.set(transaction, ByteString.EMPTY);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot set TransactionParts.marker", e);
+            throw new IllegalStateException("cannot set TransactionParts." + fieldName, e);
         }
     }
 

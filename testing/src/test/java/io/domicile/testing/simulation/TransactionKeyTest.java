@@ -385,13 +385,7 @@ class TransactionKeyTest {
     @Test
     void refusesEveryOrderOfImportedKey() {
         TransferScript.run(transfers -> {
-            Request importRequest = transfers
-                    .payer
-                    .createRequest()
-                    .setImportKeys(ImportKeys.newBuilder().addIdempotencyKeys("pay-1"))
-                    .build();
-            assertThat(transfers.await(transfers.script.startUnrecordedCall(importRequest)))
-                    .matches(Response::hasPlacement);
+            importKey(transfers, transfers.payer, "pay-1");
 
             Failure failure = transfers.pay(10, "pay-1").failure();
 
@@ -400,6 +394,66 @@ class TransactionKeyTest {
                     "pay-1", List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10))));
             transfers.assertPaid(0);
         });
+    }
+
+    @Test
+    void repeatOfImportedKeyEndsWithoutTimeoutAlsoAfterPurge() {
+        TransferScript.run(transfers -> {
+            importKey(transfers, transfers.payee, "pay-1");
+            ExpirySteps.purgeCustomer(transfers.script);
+            long startMillis = transfers.script.getNowMillis();
+
+            Failure failure = transfers
+                    .transact("pay-1", List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10)))
+                    .failure();
+
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertThat(transfers.script.getNowMillis() - startMillis).isLessThan(1_000);
+            transfers.assertPaid(0);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An export has no markers, and a client of release 0.4.0 sends the key only with the first part",
+            withExceptions = KnownBugException.class)
+    void reorderedRepeatOfImportedKeyFromPreviousReleaseHasNoEffect() {
+        TransferScript.run(transfers -> {
+            importKey(transfers, transfers.payer, "pay-1");
+            transfers.coordinator.omitsMarkers = true;
+
+            transfers.transact("pay-1", List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10)));
+
+            long balance = transfers.readBalance(transfers.payee);
+            KnownBugException.checkPromise(() -> assertThat(balance).isZero());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A leader of release 0.4.0 stores no marker, and a client of it sends the key only with the first part",
+            withExceptions = KnownBugException.class)
+    void reorderedRepeatFromPreviousReleasePaysOnceIfThatReleaseLedSecondCustomer() {
+        TransferScript.run(transfers -> {
+            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
+            transfers.coordinator.omitsLaterMarkers = true;
+            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
+            transfers.coordinator.omitsMarkers = true;
+
+            transfers.transact("pay-1", parts.reversed());
+
+            long balance = transfers.readBalance(transfers.payee);
+            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(10));
+        });
+    }
+
+    private static void importKey(TransferScript transfers, Customer customer, String key) {
+        Request request = customer.createRequest()
+                .setImportKeys(ImportKeys.newBuilder().addIdempotencyKeys(key))
+                .build();
+        assertThat(transfers.await(transfers.script.startUnrecordedCall(request)))
+                .matches(Response::hasPlacement);
     }
 
     private static void commitWithoutMarkers(TransferScript transfers, List<Request.Builder> parts) {
