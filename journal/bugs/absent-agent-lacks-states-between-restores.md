@@ -6,5 +6,10 @@
 
 **Cause.** The first restore ends with a snapshot. An agent that reads it late needs the replaced records of every later change, and a change of a quarantined customer has no journal record.
 
-**Open.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` is expected to fail. No fix was tried. One would journal the parts of an unfinished restore for agents only.
-Replicas derive the journal, so that needs a gated field in the change. The restore of groups stays, because the bug that it fixes served half of a transfer.
+**Open.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` is expected to fail. The restore of groups stays, because the bug that it fixes served half of a transfer.
+
+| Attempt | Result |
+|---|---|
+| `JournalWriter` journals the parts of an unfinished restore as ordinary changes, so no snapshot follows | Built and undone. That test passes, but `servesNoHalfTransferAfterInterruptedCommand` fails: the audit accepts a repeat for only the restored customer. By the code, it recognizes an unfinished restore by the gap in the chain. |
+| A restore waits until every agent has the previous snapshot | Not built. A dead agent would block restores. |
+| The replaced records of the second restore, and of all later changes, fill the first snapshot | Not built, and the most promising. The leader must add them for a quarantined customer, the feed must send them across the break, and `CustomerUpdate.fillSnapshot` must fill earlier chains. That needs a gated format, and proof that no change lacks them: a mistake would turn a named gap into missing records. |
