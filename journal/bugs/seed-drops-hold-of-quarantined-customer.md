@@ -8,6 +8,6 @@
 
 **Fix.** The seed adds the hold `recovered` to the list of a customer whose newest header is quarantined and has holds.
 
-**Cost.** The operator must remove that hold even if none was lost. A seed between a release and the agent's next snapshot still has the old list; that window was not tested.
+**Cost.** The operator must remove that hold even if none was lost.
 
 **Test.** `SeedConsistencyTest.keepsLegalHoldFromQuarantine` failed before.

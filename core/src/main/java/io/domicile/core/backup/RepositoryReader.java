@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;
@@ -15,6 +16,7 @@ import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.PartQuery;
 import io.domicile.protocol.wire.PartitionProgress;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -128,12 +130,23 @@ final class RepositoryReader {
     private void writeHeader(StoredHeader header, BackupCustomer.Builder customer) {
         customer.setFirst(true)
                 .setHeader(header.source())
+                .setMayLackHolds(mayLackHolds(header))
                 .setIncarnation(header.incarnation())
                 .setPartitionIncarnation(
                         progress.getPosition().getFromTime() != 0
                                 ? progress.getPosition().getIncarnation()
                                 : header.incarnation());
         remainingBytes -= header.source().getSerializedSize();
+    }
+
+    /** The feed sends the present header before the changes or the snapshot that lead to it. */
+    private boolean mayLackHolds(StoredHeader header) {
+        Placement placement = header.source().getPlacement();
+        return Customers.isResident(placement)
+                && placement.getHasHolds()
+                && (!header.hasOpenChain()
+                        || header.source().getCommitTime()
+                                > progress.getPosition().getFromTime());
     }
 
     private @Nullable BackupPosition startCustomer(

@@ -65,6 +65,9 @@ public final class SeedAudit {
     /** Unlike that time, it ignores the headers that show no departure, such as those of inbound moves. */
     private long lastDepartureTime;
 
+    /** Covers the unfinished purges and the incomplete lists of holds, which a running agent can change between two nodes' seeds. */
+    private long stateChecksum;
+
     private SeedAudit(Topology topology, Topology.Backup agent, ShardSeeder.PageSource backup, long time) {
         agentDiskId = agent.parseDiskId();
         this.topology = topology;
@@ -107,9 +110,10 @@ public final class SeedAudit {
         return partsByDigest.containsKey(digest) || unreadableDigests.contains(digest);
     }
 
-    /** Identifies the agent, the inexact customers and the findings. Digests and disk ids are random, so a sum is enough. */
+    /** Identifies the agent, the inexact customers, the findings and the {@link #stateChecksum}. Digests and disk ids are random, so a sum is enough. */
     long computeChecksum() {
         return agentDiskId
+                + stateChecksum
                 + inexactStates.stream().mapToLong(state -> state.digest.high()).sum()
                 + partsByDigest.keySet().stream().mapToLong(Digest::low).sum();
     }
@@ -127,6 +131,7 @@ public final class SeedAudit {
     private void checkState(BackupCustomer summary, BackupCustomer page) {
         if (page.getFirst()) {
             noteDeparture(summary);
+            stateChecksum += computeStateChecksum(summary);
         }
         if (!isSeededWithRecords(summary)) {
             return;
@@ -149,6 +154,15 @@ public final class SeedAudit {
                 summary,
                 listParts(summary, page, mayDiffer, summary.getTime()),
                 part -> !RestoreAudit.isPeriodOfUnfinishedRestore(summary.getHeader(), part));
+    }
+
+    /** The header of a state from before a purge omits that purge until the agent has erased the state. */
+    private static long computeStateChecksum(BackupCustomer summary) {
+        long purgeCount = summary.getHeader().getPlacement().getMovesList().stream()
+                .filter(move -> move.getPurge() && !Moves.isFinished(move))
+                .count();
+        return (2 * purgeCount + (summary.getMayLackHolds() ? 1 : 0))
+                * (summary.getDigestHigh() ^ summary.getDigestLow());
     }
 
     private void noteDeparture(BackupCustomer summary) {

@@ -238,12 +238,12 @@ public final class ShardSeeder {
         return part.getLast() ? null : customer;
     }
 
-    /** The feed omits the changes of a quarantined customer, so the backup's list can lack a hold that the header counts. */
+    /** The recovery adds no audited hold that precedes the seeded header. An agent of release 0.4.0 omits {@code may_lack_holds}. */
     private static StoredRecord completeHolds(StoredRecord record, BackupCustomer first) {
         Placement placement = first.getHeader().getPlacement();
         if (!record.getKey().equals(SystemKeys.HOLDS)
                 || !placement.getHasHolds()
-                || !Quarantine.isQuarantined(placement)) {
+                || !(first.getMayLackHolds() || Quarantine.isQuarantined(placement))) {
             return record;
         }
         HoldList.Builder holds =

@@ -7,6 +7,8 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.client.internal.TransactionAuditor;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.Environment.TraceLevel;
@@ -117,14 +119,31 @@ final class LedgerRollbacks {
         environment.addCount("ledger.seeds", 1);
         Runnable endLoss = acceptLoss(agent.jurisdiction, time, true);
         int regionMask = random.nextInt(1, 1 << Topology.REGION_COUNT);
+        List<BackupCustomer> initialStates = readSeedStates(agent, time);
         seedRegions(agent, time, regionMask);
+        List<BackupCustomer> finalStates = readSeedStates(agent, time);
         if (hasDifferentSeeds(agent.jurisdiction)) {
-            // The agent has changed its repository between two nodes' seeds. A second refusal fails the run.
+            require(
+                    !finalStates.equals(initialStates),
+                    Invariant.BACKUP,
+                    () -> "the seeds of an unchanged repository have different checksums");
+            // A second refusal fails the run.
             environment.addCount("ledger.repeated_seeds", 1);
             wipeDisks(agent.jurisdiction);
             seedRegions(agent, time, regionMask);
         }
         recoverJurisdiction(agent.jurisdiction, endLoss);
+    }
+
+    private List<BackupCustomer> readSeedStates(SimulatedBackupAgent agent, long time) {
+        return cluster.monitor.customers.stream()
+                .map(customer -> agent.readCustomer(
+                        customer.digest(),
+                        BackupQuery.newBuilder()
+                                .setTime(time)
+                                .setIsForSeed(true)
+                                .setReplacesUnreadableCustomers(true)))
+                .toList();
     }
 
     private void wipeDisks(int jurisdiction) {

@@ -433,7 +433,7 @@ record ObservedStore(
 
     /**
      * An agent can finish a purge between the seeds of two regions. The later header then has the next sequence number, and the unfinished
-     * purge that the earlier one may omit.
+     * purge that the earlier one may omit. That omission is the open bug of {@link SeedConsistencyTest#detectsPurgeBetweenAuditAndCopy}.
      */
     private static boolean differsOnlyInPurge(CustomerHeader earlier, CustomerHeader later) {
         return later.getSequence() == earlier.getSequence() + 1

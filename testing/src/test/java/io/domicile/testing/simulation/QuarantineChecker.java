@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Work;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class QuarantineChecker {
     private final Map<Key, State> states = new HashMap<>();
     private final Set<Key> orderedDuplicateErasures = new HashSet<>();
     private final Map<Key, UnprovenCopyEvidence> evidenceByKey = new HashMap<>();
+    private final Set<Digest> transactionParticipants = new HashSet<>();
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
     private final Set<Integer> recoveringJurisdictions = new HashSet<>();
     private final Set<Integer> jurisdictionsWithAgents = new HashSet<>();
@@ -65,6 +67,10 @@ final class QuarantineChecker {
     }
 
     void observeLoggedChange(int jurisdiction, LoggedChange change) {
+        Work work = change.change().getHeader().getWork();
+        if (work.hasIntent() || work.getOpenDecisionCount() > 0) {
+            transactionParticipants.add(change.digest());
+        }
         getEvidence(new Key(jurisdiction, change.digest()))
                 .observeLoggedHeader(change.change().getHeader());
     }
@@ -149,6 +155,14 @@ final class QuarantineChecker {
         return evidenceByKey.computeIfAbsent(key, _ -> new UnprovenCopyEvidence());
     }
 
+    /** A search visits each customer of whom its jurisdiction has a header, even that of an unfinished move to there. */
+    private boolean mayHaveForeignFinding(Digest digest) {
+        return transactionParticipants.contains(digest)
+                && IntStream.range(0, lossCounts.length)
+                        .anyMatch(each -> lossCounts[each] > 0
+                                && getEvidence(new Key(each, digest)).hasLocalHeader());
+    }
+
     /** Records can be outside the history that the others know only if an earlier recovery of their own jurisdiction has discarded them. */
     private boolean isPossible(QuarantineReason reason, Key key, CustomerHeader header) {
         int jurisdiction = key.jurisdiction();
@@ -160,12 +174,8 @@ final class QuarantineChecker {
                         && getEvidence(key)
                                 .justifiesQuarantine(
                                         header, Arrays.stream(lossCounts).sum() > 1);
-            // A search visits each customer of whom its jurisdiction has a header, even that of an unfinished move to
-            // there.
             case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
-                IntStream.range(0, lossCounts.length)
-                        .anyMatch(each -> lossCounts[each] > 0
-                                && getEvidence(new Key(each, key.digest())).hasLocalHeader());
+                lossCounts[jurisdiction] > 0 || mayHaveForeignFinding(key.digest());
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
         };

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.backup.ShardSeeder;
 import io.domicile.core.recovery.RecoveryProcedure;
@@ -25,6 +26,7 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
 class SeedConsistencyTest {
@@ -459,6 +462,83 @@ class SeedConsistencyTest {
                             script.cluster.getRecoveryOperator(EU).listReports()))
                     .hasMessageContaining("the same --at and --agent");
         });
+    }
+
+    @Test
+    void detectsSeedsFromBeforeAndAfterPurgeInBackup() {
+        BackupScript.runWithoutPayee(backups -> {
+            long time = seedFirstNodeDuringPurge(backups);
+            finishPurgeInBackup(backups, time);
+            backups.seedNode(backups.script.cluster.listNodes(EU).getLast(), time);
+
+            assertThatThrownBy(() -> startNodesAndRequireRecoverable(backups.script))
+                    .hasMessageContaining("the same --at and --agent");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "The seed's checksum is that of its audit", withExceptions = KnownBugException.class)
+    void detectsPurgeBetweenAuditAndCopy() {
+        BackupScript.runWithoutPayee(backups -> {
+            FaultScript script = backups.script;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            long time = seedFirstNodeDuringPurge(backups);
+            ShardSeeder.PageSource source = query -> {
+                if (!query.hasParts() && !agent.runsBackgroundSteps) {
+                    finishPurgeInBackup(backups, time);
+                }
+                return agent.createPageSource().requestPage(query);
+            };
+
+            boolean isRefused = false;
+            try {
+                assertThat(SimulatedSeeder.seedNode(
+                                script, script.cluster.listNodes(EU).getLast(), agent.backup, source, time, 20_000))
+                        .isTrue();
+                startNodesAndRequireRecoverable(script);
+            } catch (BackupException | RecoveryProcedure.BlockedException _) {
+                isRefused = true;
+            }
+
+            boolean wasRefused = isRefused;
+            assertThat(agent.runsBackgroundSteps).isTrue();
+            KnownBugException.checkPromise(() -> assertThat(wasRefused).isTrue());
+        });
+    }
+
+    /** Returns the seed's time. It precedes the payee's creation, so its state is inexact before and after the agent's part of the purge. */
+    private static long seedFirstNodeDuringPurge(BackupScript backups) {
+        FaultScript script = backups.script;
+        long time = backups.waitForRestorePoint(EU);
+        script.initializeCustomer();
+        script.waitForMove(PurgeAndHoldTest.startPurge(script), MoveState.MOVE_STATE_DONE);
+        backups.waitForRestorePoint(EU);
+        script.write(EU, "key", "new");
+        backups.getAgent(EU).runsBackgroundSteps = false;
+        script.waitForMove(PurgeAndHoldTest.startPurge(script), MoveState.MOVE_STATE_ERASING);
+        backups.waitForRestorePoint(EU);
+        script.runForMillis(3_000);
+        backups.wipeDisks(EU);
+        backups.seedNode(script.cluster.listNodes(EU).getFirst(), time);
+        return time;
+    }
+
+    /** Requires that this changes the payee's records at {@code time}. */
+    private static void finishPurgeInBackup(BackupScript backups, long time) {
+        SimulatedBackupAgent agent = backups.getAgent(EU);
+        BackupCustomer before = agent.readCustomer(backups.script.customer.digest(), time);
+        agent.runsBackgroundSteps = true;
+        backups.script.runForMillis(3_000);
+        assertThat(BackupChecker.listUserRecords(agent.readCustomer(backups.script.customer.digest(), time)))
+                .isNotEqualTo(BackupChecker.listUserRecords(before));
+    }
+
+    private static void startNodesAndRequireRecoverable(FaultScript script) {
+        script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+        script.runForMillis(5_000);
+        RecoveryProcedure.requireRecoverable(
+                script.cluster.maps.getTopology(),
+                script.cluster.getRecoveryOperator(EU).listReports());
     }
 
     @Test

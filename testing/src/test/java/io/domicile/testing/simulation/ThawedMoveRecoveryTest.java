@@ -5,11 +5,21 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The destination of a move is recovered from a complete copy, after which the source had served the customer again. */
 class ThawedMoveRecoveryTest {
@@ -18,26 +28,95 @@ class ThawedMoveRecoveryTest {
     void quarantinesCopyOnlyIfSourceHasWrittenSince(boolean writesAfterThaw) {
         FaultScript.run(script -> {
             int attempt = script.startMove(EU, US);
-            waitForResidence(script, EU, Residence.RESIDENCE_FROZEN);
-            script.cutLinks((from, to) -> from.jurisdiction == US && to.jurisdiction == EU);
-            waitForResidence(script, US, Residence.RESIDENCE_PREPARED);
-            Backup backup = new Backup(US, RegionRecoveryTest.takeSnapshots(script, US));
-            waitForResidence(script, EU, Residence.RESIDENCE_RESIDENT);
-            if (writesAfterThaw) {
-                script.write(EU, "key", "new");
-            }
+            Backup backup = takeBackupBeforeThaw(script, writesAfterThaw);
             script.healLinks();
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
 
             ForgottenMoveRecoveryTest.recoverBackups(script, backup);
 
-            assertThat(script.cluster.getRecoveryOperator(US).listQuarantined(QUARANTINE_REASON_UNPROVEN_COPY))
-                    .hasSize(writesAfterThaw ? 1 : 0);
-            if (writesAfterThaw) {
-                QuarantineSteps.releaseCustomer(script, US, QUARANTINE_REASON_UNPROVEN_COPY);
-            }
-            assertThat(script.read(US, "key")).isEqualTo("old");
+            checkQuarantine(script, writesAfterThaw);
         });
+    }
+
+    /** The source is recovered after the move, from disks of before or after its commit, and then the destination. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void quarantinesCopyAfterRecoveryOfSource(boolean writesAfterThaw, boolean sourceKeepsCommit) {
+        FaultScript.run(script -> {
+            int attempt = script.startMove(EU, US);
+            Backup backup = takeBackupBeforeThaw(script, writesAfterThaw);
+            Backup thawed = new Backup(EU, RegionRecoveryTest.takeSnapshots(script, EU));
+            script.healLinks();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            ForgottenMoveRecoveryTest.recoverBackups(
+                    script, sourceKeepsCommit ? new Backup(EU, RegionRecoveryTest.takeSnapshots(script, EU)) : thawed);
+
+            ForgottenMoveRecoveryTest.recoverBackups(script, backup);
+
+            checkQuarantine(script, writesAfterThaw);
+        });
+    }
+
+    /** The source's recovery has the payer's part, but only a state of the payee from before the transfer. */
+    @Test
+    @ExpectedToFail(
+            value = "No jurisdiction remembers the version at the move's commit",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferIfSourceHasLostWriteAfterThaw() {
+        TransferScript.run(
+                ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, transfers -> {
+                    FaultScript script = transfers.script;
+                    int attempt = script.startMove(EU, US);
+                    Backup prepared = takeBackupBeforeThaw(script, false);
+                    List<SimulatedDisk.Snapshot> thawed = RegionRecoveryTest.takeSnapshots(script, EU);
+                    assertThat(transfers.pay(10, "").results()).hasSize(2);
+                    script.healLinks();
+                    script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+                    ForgottenMoveRecoveryTest.recoverBackups(script, takeBackupWithOldCustomer(script, thawed));
+                    assertThat(transfers.findTotal(US)).contains(TransferScript.INITIAL_BALANCE);
+
+                    ForgottenMoveRecoveryTest.recoverBackups(script, prepared);
+
+                    Optional<Long> total = transfers.findTotal(US);
+                    KnownBugException.checkPromise(() ->
+                            assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+                });
+    }
+
+    /** Returns the present disks of {@code eu}, with {@code oldSnapshots} for the replicas of the script's customer. */
+    private static Backup takeBackupWithOldCustomer(FaultScript script, List<SimulatedDisk.Snapshot> oldSnapshots) {
+        List<SimulatedDisk.Snapshot> snapshots = new ArrayList<>(RegionRecoveryTest.takeSnapshots(script, EU));
+        Topology topology = script.cluster.maps.getTopology();
+        List<Integer> nodeIds =
+                script.cluster.listNodes(EU).stream().map(node -> node.nodeId).toList();
+        for (Topology.Replica replica : topology.listReplicas(
+                script.cluster.maps.getMap(EU), topology.getPartition(script.customer.digest()))) {
+            int index = nodeIds.indexOf(replica.nodeId());
+            snapshots.set(index, oldSnapshots.get(index));
+        }
+        return new Backup(EU, snapshots);
+    }
+
+    /** Returns the disks of {@code us} with a prepared copy. Its links to {@code eu} stay cut. */
+    private static Backup takeBackupBeforeThaw(FaultScript script, boolean writesAfterThaw) {
+        waitForResidence(script, EU, Residence.RESIDENCE_FROZEN);
+        script.cutLinks((from, to) -> from.jurisdiction == US && to.jurisdiction == EU);
+        waitForResidence(script, US, Residence.RESIDENCE_PREPARED);
+        Backup backup = new Backup(US, RegionRecoveryTest.takeSnapshots(script, US));
+        waitForResidence(script, EU, Residence.RESIDENCE_RESIDENT);
+        if (writesAfterThaw) {
+            script.write(EU, "key", "new");
+        }
+        return backup;
+    }
+
+    private static void checkQuarantine(FaultScript script, boolean isExpected) {
+        assertThat(script.cluster.getRecoveryOperator(US).listQuarantined(QUARANTINE_REASON_UNPROVEN_COPY))
+                .hasSize(isExpected ? 1 : 0);
+        if (isExpected) {
+            QuarantineSteps.releaseCustomer(script, US, QUARANTINE_REASON_UNPROVEN_COPY);
+        }
+        assertThat(script.read(US, "key")).isEqualTo("old");
     }
 
     private static void waitForResidence(FaultScript script, int jurisdiction, Residence expected) {
