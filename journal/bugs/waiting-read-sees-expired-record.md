@@ -10,6 +10,9 @@
 **Fix.** A transaction has at most 128 keys, so it uses the present time. A scan or an export uses its arrival, or the time at which the newest applied change was evaluated if that is later.
 Its own deletion covers everything up to that time, unless a write has committed together with it. The present time would starve a scan whenever one record of its page expires per commit.
 
-**Tests.** The two tests of reads in `DeadlineOrderTest` fail without the fix.
+A model that tested this fix found that scans starved beside 6,900 expirations per second. A scan deleted only up to its cutoff, and at most 64 records, so the next cutoff always met more.
+It now deletes up to the present time, and up to 512 records. In the simulator, with commits of about 30 ms, one expiration per millisecond starved it before; two did with only the first change; ten do not with both.
 
-**Cost.** A request that has waited can need a further deletion.
+**Tests.** The two tests of reads in `DeadlineOrderTest` fail without the fix, and `scansBesideContinuousExpiryAndWrites` without its correction.
+
+**Cost.** A request that has waited can need further deletions. A scan is `unavailable` while more than 512 records of its range expire per commit.

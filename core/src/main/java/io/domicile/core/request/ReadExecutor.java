@@ -73,7 +73,11 @@ final class ReadExecutor {
                         && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
                 exports.writePage(customer, request, includesKeys, response);
             } else if (!scanPage.tryWritePage(
-                    request, customer.getHeader().getVersion(), customer.getScanCutoffMillis(), response)) {
+                    request,
+                    customer.getHeader().getVersion(),
+                    customer.getScanCutoffMillis(),
+                    customer.getExpiryCutoffMillis(),
+                    response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
                 return false;
@@ -116,7 +120,7 @@ final class ReadExecutor {
             return;
         }
         try {
-            scanPage.tryWritePage(request, 0, 0, responses.beginResponse());
+            scanPage.tryWritePage(request, 0, 0, 0, responses.beginResponse());
         } finally {
             responses.discardResponse();
         }

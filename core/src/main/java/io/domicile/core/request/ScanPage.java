@@ -2,7 +2,6 @@ package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ExpiredRecordException;
-import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -19,11 +18,16 @@ import java.util.function.Predicate;
 
 /** Encodes one page of a scan from applied state, in one step and therefore consistently. It is reusable. */
 final class ScanPage {
+    /** A scan ends only if one deletion covers the records that expire during a commit. */
+    private static final int MAX_EXPIRED_KEYS = 512;
+
     private final RecordStore store;
     private final Predicate<RecordView> visitor = this::addRecord;
     private ProtoWriter output = new ProtoWriter();
     private final List<ByteString> expiredKeys = new ArrayList<>();
     private long cutoffMillis;
+    private long nowMillis;
+    private boolean awaitsDeletion;
     private boolean keysOnly;
     private boolean hasMore;
     private int remainingCount;
@@ -37,10 +41,14 @@ final class ScanPage {
     /**
      * Writes the result of the request's scan as a field of a {@link Response}, or returns false if it must be repeated.
      *
-     * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}
+     * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}. It names those up to
+     *     {@code wallMillis}, since their deletion advances the cutoff to that time.
      */
-    boolean tryWritePage(RequestView request, long customerVersion, long expiryCutoffMillis, ProtoWriter response) {
+    boolean tryWritePage(
+            RequestView request, long customerVersion, long expiryCutoffMillis, long wallMillis, ProtoWriter response) {
         cutoffMillis = expiryCutoffMillis;
+        nowMillis = wallMillis;
+        awaitsDeletion = false;
         ScanView scan = request.getScan();
         output = response;
         keysOnly = scan.getKeysOnly();
@@ -51,7 +59,7 @@ final class ScanPage {
         ScanStatus status;
         try {
             status = store.scanPrefix(request.getDigestHigh(), request.getDigestLow(), scan, visitor);
-            if (!expiredKeys.isEmpty()) {
+            if (awaitsDeletion) {
                 throw new ExpiredRecordException(List.copyOf(expiredKeys));
             }
         } finally {
@@ -77,10 +85,17 @@ final class ScanPage {
             hasMore = true;
             return false;
         }
-        if (Deadlines.hasPassed(Deadlines.decodeDeadline(record.getExpiresAtMillis()), cutoffMillis)) {
-            expiredKeys.add(record.getKey().toByteString());
-            byteCount += record.getValue().getLength();
-            return expiredKeys.size() < RecordExpirer.MAX_BATCH_SIZE;
+        long deadlineMillis = Deadlines.decodeDeadline(record.getExpiresAtMillis());
+        if (Deadlines.hasPassed(deadlineMillis, nowMillis)) {
+            awaitsDeletion |= Deadlines.hasPassed(deadlineMillis, cutoffMillis);
+            // The record that causes the wait must be among those that are deleted.
+            if (awaitsDeletion || expiredKeys.size() < MAX_EXPIRED_KEYS - 1) {
+                expiredKeys.add(record.getKey().toByteString());
+            }
+            if (awaitsDeletion) {
+                byteCount += record.getValue().getLength();
+                return expiredKeys.size() < MAX_EXPIRED_KEYS;
+            }
         }
         remainingCount--;
         // Values count even when they are left out, because reading them occupies the shard. The client joins such

@@ -24,6 +24,9 @@ class DeadlineOrderTest {
     /** Below the timeouts of an election and of an intent. */
     private static final int DELAY_MILLIS = 280;
 
+    /** Longer than a request waits in a shard. */
+    private static final int EXPIRY_MILLIS = 1_500;
+
     @Test
     void refusesTransactionWhosePreparedRecordExpiresBeforeDecision() {
         FaultScript.runWithOnlyNeighbors(2, ShardSettings.DEFAULT, script -> {
@@ -83,6 +86,39 @@ class DeadlineOrderTest {
                     .extracting(StoredRecord::getKey)
                     .containsExactly(ByteString.copyFromUtf8("key/later"));
         });
+    }
+
+    @Test
+    void scansBesideContinuousExpiryAndWrites() {
+        FaultScript.run(script -> assertThat(countFailedScans(script, 4)).isZero());
+    }
+
+    /** Records expire in the order of their keys, the customer is written every millisecond, and a commit takes about 20 ms. */
+    private static int countFailedScans(FaultScript script, int recordsPerMillisecond) {
+        long deadlineMillis = synchronizeClocks(script) + 10_000;
+        int recordCount = EXPIRY_MILLIS * recordsPerMillisecond;
+        for (int start = 0; start < recordCount; start += 100) {
+            Request.Builder puts = script.customer.createRequest();
+            for (int index = start; index < start + 100; index++) {
+                puts.getTransactionBuilder()
+                        .addOperations(createPut("key/%05d".formatted(index))
+                                .setDeadlineMillis(deadlineMillis + index / recordsPerMillisecond));
+            }
+            assertThat(ExpirySteps.sendRequest(script, puts.build())).matches(Response::hasTransaction);
+        }
+        script.cluster.network.addNoise(EU, new SimulatedNetwork.Noise(0, 0, 1, 20));
+        runUntil(script, deadlineMillis + 20);
+        int failedCount = 0;
+        while (getWallMillis(script) < deadlineMillis + EXPIRY_MILLIS) {
+            CompletableFuture<Response> scan =
+                    script.askNode(script.getNode(EU, 0), ExpirySteps.createScan(script, "key/"));
+            do {
+                script.startUnrecordedCall(createRequest(script.customer, createPut("other")));
+                script.runForMillis(1);
+            } while (!scan.isDone());
+            failedCount += scan.join().hasScan() ? 0 : 1;
+        }
+        return failedCount;
     }
 
     /** The read waits for the deletion of {@code key/first}. Meanwhile {@code key/second} expires, and then {@code key/later} is written. */
