@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class KeyFilters {
     private static final int MIN_SPARE_KEYS = 48;
     private static final int MAX_COPIED_BYTES = 4 << 10;
 
+    private final CRC32C checksum = new CRC32C();
     private final EntryTable table;
     private final CacheArena arena;
 
@@ -63,7 +65,7 @@ public final class KeyFilters {
         }
         int copyCount = arena.getShort(filter + COPY_COUNT_OFFSET);
         long address = filter + WORDS_OFFSET + (long) arena.getShort(filter + WORD_COUNT_OFFSET) * Long.BYTES;
-        int keyChecksum = Bytes.computeChecksum(key.getArray(), key.getOffset(), key.getEndOffset());
+        int keyChecksum = Bytes.computeChecksum(checksum, key.getArray(), key.getOffset(), key.getEndOffset());
         for (int index = 0; index < copyCount; index++) {
             int copyBytes = arena.getInt(address);
             int copyOffset = (int) (address - arena.getTableAddress()) + Integer.BYTES;

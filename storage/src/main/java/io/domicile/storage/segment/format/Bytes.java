@@ -31,7 +31,12 @@ public final class Bytes {
     }
 
     public static int computeChecksum(byte[] bytes, int fromOffset, int toOffset) {
-        CRC32C checksum = new CRC32C();
+        return computeChecksum(new CRC32C(), bytes, fromOffset, toOffset);
+    }
+
+    /** Reuses {@code checksum}, and so allocates nothing even before the optimizing compiler has run. */
+    public static int computeChecksum(CRC32C checksum, byte[] bytes, int fromOffset, int toOffset) {
+        checksum.reset();
         checksum.update(bytes, fromOffset, toOffset - fromOffset);
         return (int) checksum.getValue();
     }
