@@ -10,4 +10,4 @@
 
 **Test.** `HomeFollowingTest.readsMoveNoHomeOnFullDisks` failed without the fix.
 
-**Not examined.** The aborts, freezes and activations of moves seem to lack such a check too. Only the limit on unfinished moves bounds them.
+The steps of moves [lacked such a check too](moves-use-up-log-reserve.md).

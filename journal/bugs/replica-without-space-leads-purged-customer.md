@@ -13,5 +13,4 @@ it is down. Space can still disappear after the commit, so such a replica is not
 
 Cost: a node that has died without the space delays the commit until its replica is replaced. A node whose rewrite waits for space is not ready.
 
-Not covered: on real processes, a restart still committed the waiting purge in one of two inspected runs, for an unknown reason. The node then stayed
-`catching_up`, and the other replicas served the customer.
+A restart could still commit the purge for [another reason](replay-overstates-purge-space.md).

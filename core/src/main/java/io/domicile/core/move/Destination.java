@@ -21,6 +21,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.RetirementReply;
+import io.domicile.storage.LogPriority;
 
 /**
  * The receiving side of a move. It never decides: it obeys the source, and answers only with what it has committed.
@@ -158,7 +159,10 @@ final class Destination {
         };
         if (placement.build().equals(customer.getPlacement())) {
             acknowledge.complete(true);
-        } else {
+        } else if (customer.getPlacement().getResidence() == Residence.RESIDENCE_PREPARED
+                || customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
+            // Requests wait for an activation, and the transfers in flight bound their number. The source repeats any
+            // other decision.
             change.getHeaderBuilder().setPlacement(placement);
             customer.propose(change, acknowledge);
         }
@@ -170,6 +174,9 @@ final class Destination {
         Move recorded = Moves.find(customer.getPlacement(), attempt);
         if (recorded != null) {
             acknowledgeDecision(message, Moves.isFinished(recorded));
+            return;
+        } else if (!customer.admitsErasure()) {
+            // The source repeats its decision.
             return;
         }
         Change.Builder change = customer.createChange();

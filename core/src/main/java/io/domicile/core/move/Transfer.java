@@ -177,6 +177,10 @@ final class Transfer {
             return MoveDriver.PROPOSED;
         }
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
+            // The freeze starts the erasure at the source. Its commit or thaw is always admitted.
+            if (!customer.admitsErasure()) {
+                return POLL_MILLIS;
+            }
             if (!customer.tryDrainTransactions()) {
                 return DRAIN_POLL_MILLIS;
             }

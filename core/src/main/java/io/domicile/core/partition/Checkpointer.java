@@ -209,6 +209,7 @@ public final class Checkpointer {
     }
 
     public void tick() {
+        health.sampleReplay(this::countUnappliedBytes);
         if (checkpointRunning || store.getDirtyBytes() == 0) {
             dirtySinceMillis = clock.getNowMillis();
         } else if (clock.getNowMillis() - dirtySinceMillis >= MAX_INTERVAL_MILLIS && checkpointWaiters.isEmpty()) {

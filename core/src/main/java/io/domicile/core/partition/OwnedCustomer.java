@@ -435,7 +435,13 @@ public final class OwnedCustomer implements ExpiryContext {
             // The request's read limit bounds its response, which has none of these records.
             customers.getStore().setReadLimit(0);
             Slice extended = ReplacedRecordWriter.addReplacedRecords(this, encodedChange, journalRetentionSeconds);
-            entry.wrapChange(leader.getTerm(), extended != null ? extended : encodedChange, journalRetentionSeconds);
+            // Full disks admit a resolve or an expiry only for its own size, so the backup gets a gap instead.
+            if (extended == null
+                    || (extended.getLength() - encodedChange.getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+                            && !admitsContents())) {
+                extended = encodedChange;
+            }
+            entry.wrapChange(leader.getTerm(), extended, journalRetentionSeconds);
         }
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();

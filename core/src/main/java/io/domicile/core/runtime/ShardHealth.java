@@ -4,6 +4,7 @@ import io.domicile.core.host.SpaceReservations;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ public final class ShardHealth {
     /** The duration of one background step from which the store's volume counts as hung. A step transfers a few MiB. */
     private static final long HUNG_STEP_MILLIS = 20_000;
 
+    /** The store keeps this multiple of its unsaved changes free, so the entries of a replay will take as much. */
+    private static final int REPLAY_SPACE_FACTOR = 2;
+
     private static final long LOAD_SAMPLE_MILLIS = 100;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHealth.class);
 
@@ -59,6 +63,9 @@ public final class ShardHealth {
     private boolean shuttingDown;
     private boolean diskFull;
 
+    /** An upper bound of the size of the entries from before the start that are not applied yet. */
+    private long replayBytes = Long.MAX_VALUE;
+
     public ShardHealth(
             WriteAheadLog log,
             RecordStore store,
@@ -80,7 +87,15 @@ public final class ShardHealth {
 
     /** Returns the disk space that the rewrites of further purges can take without stopping writes. */
     public long getRewriteSpaceBytes() {
-        return Math.max(0, store.getSpareBytes() - reservations.getReservedBytes());
+        long spareBytes = store.getSpareBytes() - reservations.getReservedBytes();
+        return replayBytes > spareBytes / REPLAY_SPACE_FACTOR ? 0 : spareBytes - REPLAY_SPACE_FACTOR * replayBytes;
+    }
+
+    /** Lowers {@link #replayBytes} to the result of {@code unappliedBytes}, which is not called once the replay has ended. */
+    public void sampleReplay(LongSupplier unappliedBytes) {
+        if (replayBytes > 0) {
+            replayBytes = Math.min(replayBytes, unappliedBytes.getAsLong());
+        }
     }
 
     public boolean tryReserveRewriteSpace(long byteCount) {

@@ -338,6 +338,13 @@ public final class ControlExecutor {
         if (endsCleanup) {
             work.clearCleanupTime().setOpenDecisionCount(hasLostDecisions(customer) ? 0 : openCount);
         }
+        // A change that only postpones the cleanup repeats for as long as a participant cannot be resolved.
+        if (work.getOpenDecisionCount() > 0
+                && work.getOpenDecisionCount() == previous.getOpenDecisionCount()
+                && !customer.admitsChange(LogPriority.PERIODIC)) {
+            responder.accept(createLogRefusal());
+            return true;
+        }
         return proposeChange(customer, work, responder);
     }
 

@@ -11,11 +11,13 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An empty replica copies a customer of 300 chunks, with one value of many fragments. */
 class CatchUpStreamTest {
@@ -196,6 +198,23 @@ class CatchUpStreamTest {
                 assertThat(script.read(EU, "key/" + index)).isEqualTo(VALUE + index);
                 assertThat(readValue(script, replica, "key/" + index)).isEqualTo(VALUE + index);
             }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A follower keeps held changes only in memory", withExceptions = KnownBugException.class)
+    void writesBeyondTheLimitDoNotWaitForTheCopyWhileARegionIsDown() {
+        FaultScript.run(SETTINGS, script -> {
+            SimulatedNode replica = rehomeDuringMerge(script, CHUNK_COUNT, LARGE_VALUE, 1);
+            script.getNode(EU, 0).holdDown(/* losesPower= */ false);
+            script.write(EU, "key", "within the limit");
+
+            boolean acceptsAllWrites = IntStream.range(0, 30)
+                    .allMatch(index -> script.call(EU, script.createPut("key/" + index, VALUE))
+                            .hasTransaction());
+
+            assertThat(script.getCounter(replica, "customers_copied")).isZero();
+            KnownBugException.throwIf(!acceptsAllWrites, "a write has timed out during the copy");
         });
     }
 

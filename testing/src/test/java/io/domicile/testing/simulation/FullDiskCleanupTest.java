@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.storage.LogPriority;
 import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,6 +80,58 @@ class FullDiskCleanupTest {
     }
 
     @Test
+    void unresolvedDecisionLeavesLogSpaceForErasure() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            script.cluster.nodes.forEach(node -> node.failedWorkRequests = TransferScript.RESOLVE);
+            transfers.payUntil(TransferScript.RESOLVE, "payment");
+            transfers.coordinator.kill();
+            fillDisks(script, EU);
+            script.runForMillis(4 * OBSERVATION_MILLIS);
+
+            Response erasure = script.await(FullDiskErasureTest.startErasure(script, script.neighbors.getFirst()));
+
+            assertThat(erasure.getFailure().getDetail()).isEmpty();
+            assertThat(erasure).matches(Response::hasMove);
+            script.cluster.nodes.forEach(node -> node.failedWorkRequests = _ -> false);
+            script.waitUntil(() -> !transfers.getHeader(transfers.payee).hasWork());
+            transfers.assertPaid(10);
+        });
+    }
+
+    @Test
+    void releasesLockOfSmallPartThatReplacesLargeRecord() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+
+            replaceLargeRecordOnFullDisks(backups);
+
+            assertThat(script.cluster.listNodes(EU))
+                    .allMatch(node -> node.findShard(0).log.hasSpaceFor(LogPriority.ERASURE));
+            assertThat(script.read(EU, "document")).isEqualTo("small");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Full disks store no large replaced record", withExceptions = KnownBugException.class)
+    void backupHasLargeRecordThatSmallPartHasReplaced() {
+        BackupScript.run(backups -> {
+            long time = replaceLargeRecordOnFullDisks(backups);
+
+            backups.script
+                    .cluster
+                    .listNodes(EU)
+                    .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
+            backups.getAgent(EU).start();
+            backups.waitForRestorePoint(EU);
+
+            List<String> values = backups.readExactValues(EU, time);
+            KnownBugException.throwIf(values.isEmpty(), "the backup has no state of that time");
+            assertThat(values).extracting(String::length).containsExactly(HUGE_PART_BYTES, "old".length());
+        });
+    }
+
+    @Test
     void deletesExpiredRecord() {
         FaultScript.run(script -> {
             ExpirySteps.putRecord(script, "token", "v".repeat(200_000), 10);
@@ -143,6 +197,43 @@ class FullDiskCleanupTest {
             assertThat(erasure.getFailure().getDetail()).isEmpty();
             assertThat(erasure).matches(Response::hasMove);
         });
+    }
+
+    /** {@link FaultScript#customer} must reside in {@code jurisdiction}. */
+    static void fillDisks(FaultScript script, int jurisdiction) {
+        // These unsaved changes need more space than the store has reserved.
+        script.write(jurisdiction, "large", "v".repeat(200_000));
+        script.cluster
+                .listNodes(jurisdiction)
+                .forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+        script.runForMillis(1_000);
+    }
+
+    /** Resolves a small part after a purge that the agent has missed. Returns a time between the purge and that part. */
+    private static long replaceLargeRecordOnFullDisks(BackupScript backups) {
+        FaultScript script = backups.script;
+        TransferScript transfers = backups.transfers;
+        script.write(EU, "document", "v".repeat(HUGE_PART_BYTES));
+        backups.getAgent(EU).stop(false);
+        script.waitForMove(PurgeAndHoldTest.startPurge(script), MoveState.MOVE_STATE_ERASING);
+        script.runForMillis(3_000);
+        long time = backups.takeTime(EU);
+        transfers.setAgentsPaused(true);
+        transfers.holdSteps(TransferScript.RESOLVE);
+        transfers.startTransaction(
+                "replacement",
+                List.of(
+                        script.createPut("document", "small").toBuilder(),
+                        TransferScript.createAdd(transfers.payer, 1)));
+        script.runForMillis(1_000);
+        transfers.coordinator.kill();
+        assertThat(transfers.getHeader(transfers.payee).getWork().hasIntent()).isTrue();
+        script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+        script.waitUntil(() -> !script.getHealth().acceptsWrites());
+
+        transfers.setAgentsPaused(false);
+        script.runForMillis(5_000);
+        return time;
     }
 
     /** Returns the payer, whose part is decided and not resolved. */

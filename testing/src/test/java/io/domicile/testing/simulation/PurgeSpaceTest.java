@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.StartMove;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,37 @@ class PurgeSpaceTest {
             assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("disk space");
             assertThat(script.read(EU, "key")).isEqualTo("old");
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void restartOfReplicaWithUnsavedChangesDoesNotCommitThePurge(int region) {
+        FaultScript.run(FaultScript.createSettings(4_000), script -> {
+            SimulatedNode replica = script.getNode(EU, region);
+            writeDocuments(script);
+            // This suffices for either the checkpoint of the documents or their rewrite.
+            limitFreeSpace(script, replica, 4 * FREE_BYTES);
+            int attempt = startWaitingPurge(script);
+
+            replica.holdDown(/* losesPower= */ false);
+            script.runForMillis(5_000);
+            replica.release();
+            script.runForMillis(5_000);
+
+            assertThat(script.getMove(EU, attempt).getWaitingForList()).containsExactly("disk space");
+            replica.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each checkpoint logs the held changes again", withExceptions = KnownBugException.class)
+    void replicaThatWaitsForSpaceLogsLaterChangesOnce() {
+        int changeCount = 100;
+
+        long repeatedCount = countRecordsLoggedDuringErasures(changeCount) - countRecordsLoggedDuringErasures(0);
+
+        KnownBugException.checkPromise(() -> assertThat(repeatedCount).isLessThan(changeCount));
     }
 
     @Test
@@ -179,6 +211,25 @@ class PurgeSpaceTest {
 
             KnownBugException.throwIf(!replica.findShard(0).store.hasCapacity(), "the copy has filled the disk");
         });
+    }
+
+    /** The erasures of other customers, which start checkpoints, follow {@code changeCount} changes that the replica holds. */
+    private static long countRecordsLoggedDuringErasures(int changeCount) {
+        AtomicLong recordCount = new AtomicLong();
+        FaultScript.runWithNeighbors(4, SETTINGS, script -> {
+            SimulatedNode replica = script.getNode(EU, 2);
+            commitPurgeWithoutSpace(script, replica);
+            IntStream.range(0, changeCount).forEach(index -> script.write(EU, "later/" + index, "v"));
+            script.runForMillis(5_000);
+            long startPosition = replica.findShard(0).log.getLastPosition();
+            for (Customer neighbor : script.neighbors) {
+                assertThat(script.await(FullDiskErasureTest.startErasure(script, neighbor)))
+                        .matches(Response::hasMove);
+                script.runForMillis(2_000);
+            }
+            recordCount.set(replica.findShard(0).log.getLastPosition() - startPosition);
+        });
+        return recordCount.get();
     }
 
     /** The disk of {@code replica} loses its free space while that node is down. Returns the attempt of the purge. */
