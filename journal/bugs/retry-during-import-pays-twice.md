@@ -11,3 +11,6 @@
 **Cost.** An export visits a customer's records twice, so `backup export` now buffers them, in an encrypted temporary file above 16 MiB. An import takes one more sequential batch for a customer with keys. Neither was timed.
 
 **Tests.** `ImporterTest.writesRecordsOnlyAfterIdempotencyKeysOfEarlierLine`, `ImportExportIT.exportsImportedIdempotencyKeysBeforeRecords`.
+
+**Still open.** A model that tested this fix repeated a transfer every 50 ms during an import. The payer is served from its creation on, before its keys are stored, and the payee was paid twice in 3 of 4 imports
+with 5,000 keys, and in 1 of 4 with one. A fix must refuse a customer that an import creates until its last key is stored; none was tried. `ImportExportIT.retryBeforeImportOfItsKeyHasNoEffect` shows it.

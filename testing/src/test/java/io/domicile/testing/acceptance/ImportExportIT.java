@@ -2,6 +2,7 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.domicile.client.BlockingClient;
@@ -10,6 +11,7 @@ import io.domicile.client.Operation;
 import io.domicile.client.Part;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code import} and {@code export} against a cluster. */
 class ImportExportIT {
@@ -103,6 +106,42 @@ class ImportExportIT {
                         .results()
                         .map(MatchResult::group))
                 .isEqualTo(keys);
+    }
+
+    /** The first line of the export stands for the part of an import that has run when the retry arrives. */
+    @Test
+    @ExpectedToFail(
+            value = "An import serves a customer before it has stored its keys",
+            withExceptions = KnownBugException.class)
+    void retryBeforeImportOfItsKeyHasNoEffect() throws IOException {
+        List<String> keys = IntStream.range(0, 2_500)
+                .mapToObj(index -> "%0250d".formatted(index))
+                .toList();
+        Path file = Files.write(
+                directory.resolve("input.jsonl"),
+                keys.stream()
+                        .map("{\"customer\": \"us:early-source\", \"idempotency_keys\": [\"%s\"]}"::formatted)
+                        .toList());
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+        String firstLine = CLUSTER.runCommand("export", "us:early-source")
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .findFirst()
+                .orElseThrow();
+        assertThat(firstLine).contains(keys.getFirst()).doesNotContain(keys.getLast());
+        Files.writeString(file, firstLine.replace("us:early-source", "us:early-copy"));
+        CLUSTER.runCommand("import", file.toString());
+
+        try (DomicileClient client = CLUSTER.openClient("us-1")) {
+            Throwable error = catchThrowable(() -> client.asBlocking()
+                    .transact(
+                            "us:early-copy",
+                            List.of(Operation.add("balance", 1)),
+                            RequestOptions.withIdempotencyKey(keys.getLast())));
+
+            KnownBugException.throwIf(error == null, "the retry has taken effect again");
+        }
     }
 
     @Test
