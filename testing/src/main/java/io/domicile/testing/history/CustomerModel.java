@@ -41,8 +41,11 @@ final class CustomerModel {
 
     private record Value(ByteString bytes, long version) {}
 
+    private record RecordVersion(ByteString key, long version) {}
+
     private final NavigableMap<ByteString, Value> records = new TreeMap<>(KEY_ORDER);
     private final Map<ByteString, Transaction> transactionsByIdempotencyKey = new HashMap<>();
+    private final Map<RecordVersion, ByteString> scannedValues = new HashMap<>();
     private final List<Runnable> undoLog;
     private Lifecycle lifecycle = Lifecycle.ABSENT;
     private long recordsHash;
@@ -131,13 +134,33 @@ final class CustomerModel {
         List<Operation> operations = step.call.request().getTransaction().getOperationsList();
         List<OperationResult> results = step.call.response().getTransaction().getResultsList();
         for (int index = 0; index < Math.min(operations.size(), results.size()); index++) {
-            long version = results.get(index).getVersion();
-            Value current = records.get(operations.get(index).getKey());
-            if (version > 0 && version <= lastVersion && (current == null || current.version() != version)) {
+            if (isOverwritten(operations.get(index).getKey(), results.get(index).getVersion(), lastVersion)) {
                 return true;
             }
         }
-        return false;
+        return step.call.response().getScan().getRecordsList().stream()
+                .anyMatch(record -> isOverwritten(record.getKey(), record.getVersion(), lastVersion));
+    }
+
+    private boolean isOverwritten(ByteString key, long version, long lastVersion) {
+        Value current = records.get(key);
+        return version > 0 && version <= lastVersion && (current == null || current.version() != version);
+    }
+
+    /** Makes {@link #applyWrite} refuse an unknown write that gives a record of the scan {@code call} its version with another value. */
+    void addScannedValues(Call call) {
+        if (!call.request().getScan().getKeysOnly()) {
+            for (StoredRecord record : call.response().getScan().getRecordsList()) {
+                scannedValues.put(new RecordVersion(record.getKey(), record.getVersion()), record.getValue());
+            }
+        }
+    }
+
+    private boolean contradictsScan(ByteString key, @Nullable Value value) {
+        return value != null
+                && !scannedValues
+                        .getOrDefault(new RecordVersion(key, value.version()), value.bytes())
+                        .equals(value.bytes());
     }
 
     /** Applies {@code step} if it succeeds in the current state with the results that its caller saw. */
@@ -158,6 +181,11 @@ final class CustomerModel {
             return false;
         }
         if (!step.isDeclined) {
+            if (step.isUnknown()
+                    && changes.entrySet().stream()
+                            .anyMatch(change -> contradictsScan(change.getKey(), change.getValue()))) {
+                return false;
+            }
             changes.forEach((key, value) -> {
                 Value previous = replaceRecord(key, value);
                 undoLog.add(() -> replaceRecord(key, previous));

@@ -71,6 +71,9 @@ final class LinearizationSearch {
                     : List.of(new Event(step, step.invokeNanos, false), new Event(step, step.completeNanos, true));
             eventsByPendingStep.put(step, stepEvents);
             events.addAll(stepEvents);
+            if (!step.isUnknown() && !step.isWrite) {
+                model.addScannedValues(step.call);
+            }
         }
         events.sort(
                 Comparator.<Event>comparingLong(event -> event.timeNanos).thenComparing(event -> event.isCompletion));

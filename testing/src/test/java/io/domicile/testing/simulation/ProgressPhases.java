@@ -125,7 +125,8 @@ final class ProgressPhases {
                 .getHome();
         environment.events.scheduleMillis(TIMEOUT_MILLIS / 3, () -> {
             if (hasLaggingReplica(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer)
-                    || exceedsPurgeReserve(jurisdiction, customer)) {
+                    || exceedsPurgeReserve(jurisdiction, customer)
+                    || hasExtentsAboveSegmentSize()) {
                 environment.addCount("progress.disks_enlarged", 1);
                 cluster.listNodes(jurisdiction)
                         .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
@@ -157,6 +158,11 @@ final class ProgressPhases {
                         .getLatestHeader(jurisdiction)
                         .getSerializedSize()
                 > cluster.storeSettings.segmentBytes() / 2;
+    }
+
+    /** Such an extent needs a file of its own, which no spare provides. By default, a segment holds 64 extents. */
+    private boolean hasExtentsAboveSegmentSize() {
+        return cluster.storeSettings.extentBytes() > cluster.storeSettings.segmentBytes();
     }
 
     /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */
