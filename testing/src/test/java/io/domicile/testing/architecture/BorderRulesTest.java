@@ -29,6 +29,7 @@ class BorderRulesTest {
         assertThat(listVariableLengthFields(BorderMessage.getDescriptor(), ""))
                 .containsExactly(
                         "chunk.data.mutations: BYTES",
+                        // The type is that of the links in a reply. Locator sets only its nonce, its time and one flag.
                         "locate.partial_link.counterpart_digests: repeated FIXED64",
                         "locate_reply.links.links: repeated MESSAGE",
                         "locate_reply.links.links.counterpart_digests: repeated FIXED64",

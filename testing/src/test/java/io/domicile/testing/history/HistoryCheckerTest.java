@@ -300,6 +300,19 @@ class HistoryCheckerTest {
         assertThat(findKinds()).isEmpty();
     }
 
+    /** Without pruning by the scan, the search tries each subset of the adds, and exceeds its budget. */
+    @Test
+    void checksScanAfterManyUnknownAdds() {
+        int addCount = 24;
+        for (int index = 0; index < addCount; index++) {
+            addCall(10, 11, createAdd(1L << index), UNKNOWN);
+        }
+        addCall(12, 13, SCAN, createPage(1, Long.toString(1L << (addCount - 1))));
+        assertThat(findKinds()).isEmpty();
+        addCall(14, 15, SCAN, createPage(2, "3"));
+        assertThat(findKinds()).contains(Kind.NOT_LINEARIZABLE);
+    }
+
     @Test
     void readsWrittenFileAndNamesMalformedLine(@TempDir Path directory) throws IOException {
         addCall(10, 11, addKey(createPut("a\n\"")), UNKNOWN);
