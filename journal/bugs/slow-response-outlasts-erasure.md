@@ -6,19 +6,26 @@
 
 **Cause.** A gateway holds a response until it is written, and nothing told it of a departure.
 
-**Fix.** While a response waits for its socket, `DepartureWatch` probes its customers every 500 ms, and resets the connection at a denial. A move is done at least 2 s after its commit.
+**Fix.** While a response waits for its socket, `DepartureWatcher` probes its customers every 500 ms, and resets the connection at a denial. A move is done at least 2 s after its commit.
 A probe without an answer ends nothing, or an overload would reset every download.
 
 **Cost.** Two probes per second for each customer of a slow response.
 
-**Limit.** Uploads and purges are not watched. Neither are pages of the feed and of listings, which can have thousands of customers.
+## Uploads, pages and purges
 
-A model reproduced all four on real processes: the live heap has the marker at `done`, and lacks it once the connection is closed. They stay open, and no fix was built:
+A model reproduced three more cases on real processes: the live heap had the marker at `done`, and lacked it once the connection was closed.
 
-| Case | What a fix needs |
+| Case | Fix |
 |---|---|
-| Upload | Probes during the body would cover a customer in the path. A batch and a transaction across customers name theirs in the incomplete body. |
-| Page of the feed or of a listing | One probe for many customers. A page of a listing has up to 100,000. |
-| Purge | A probe that reports the customer's last purge. It reports only residence. |
+| Upload | An incomplete body is watched like a response. A denial becomes its response, so a quorum confirms it. |
+| Page of the feed or of a listing | Its customers are probed round-robin, in batches. A node sends at most 10,000 probes per second, and more customers lengthen the interval. |
+| Purge | A probe's result has the time since the replica began to erase for a purge. A response whose request is older is reset. Both are durations, so no two clocks are compared. |
 
-**Test.** `SlowResponseErasureIT`. The tests of the four open cases are expected to fail.
+Comparing the generations of two probes was rejected: it misses a purge between the read and the first probe.
+
+**Cost.** The optional field `PlacementResult.purge_age_millis`, which a replica of 0.4.0 does not send. A slowly read page costs up to 10,000 probes per second.
+
+**Open.** A batch and a transaction across customers name their customers in the body. JSON allows a value before the name of its customer, so the node cannot know whose contents
+an incomplete body has. Only a limit of 2 s for the whole body would end all such uploads in time, and it would refuse a transaction of 8 MiB below 34 Mbit/s.
+
+**Tests.** `SlowResponseErasureIT`, `DepartureWatcherTest`, `HttpConnectionTest`. `heapHasNoSlowBatchUploadAtDone` is expected to fail.

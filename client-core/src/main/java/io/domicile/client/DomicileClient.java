@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveReference;
+import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
@@ -28,6 +29,7 @@ import io.domicile.protocol.wire.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -589,15 +591,20 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getScan().getExportPage());
     }
 
-    CompletableFuture<Boolean> probeResidence(String customerId) {
+    CompletableFuture<OptionalLong> probeResidence(String customerId, boolean acceptsLeaseDenial) {
         return sender.sendRequest(
                 () -> encoder.encodeCommand(
                         customerId,
                         Request.newBuilder()
                                 .setProbe(Empty.getDefaultInstance())
-                                .setAcceptsLeaseDenial(true),
+                                .setAcceptsLeaseDenial(acceptsLeaseDenial),
                         new RequestOptions.Values(Contents.EMPTY, false)),
-                (response, trace) -> true);
+                (response, trace) -> {
+                    PlacementResult result = response.toMessage().getPlacement();
+                    return result.hasPurgeAgeMillis()
+                            ? OptionalLong.of(result.getPurgeAgeMillis())
+                            : OptionalLong.empty();
+                });
     }
 
     CompletableFuture<Response> sendRequest(Request request) {

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
 import io.domicile.protocol.wire.Transaction;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that only Domicile's own nodes and tools make. They need role admin, and {@code domicile-client} omits them. */
@@ -77,9 +78,11 @@ public final class OperatorCalls {
         return client.sendRequest(request);
     }
 
-    /** Succeeds if a replica confirms that the customer resides in the client's jurisdiction. It uses no cached confirmation. */
-    public static CompletableFuture<?> probeResidence(DomicileClient client, String customerId) {
-        return client.probeResidence(customerId);
+    /** Succeeds if a replica confirms that the customer resides in the client's jurisdiction. It uses no cached confirmation.
+     * The result is the number of milliseconds since that replica began to erase for a recent purge of the customer. */
+    public static CompletableFuture<OptionalLong> probeResidence(
+            DomicileClient client, String customerId, boolean acceptsLeaseDenial) {
+        return client.probeResidence(customerId, acceptsLeaseDenial);
     }
 
     /** Like {@link BlockingClient#listCustomers}, but the nodes send no customer id. */

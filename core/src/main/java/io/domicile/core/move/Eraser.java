@@ -61,6 +61,9 @@ final class Eraser {
 
         int copyRequestCount;
 
+        /** When this replica was found to have applied the decision. */
+        long startMillis;
+
         @Nullable
         ErasureReply reply;
 
@@ -86,6 +89,10 @@ final class Eraser {
     private final Consumer<ErasureReply> localRequester;
     private final HeaderView header = new HeaderView();
     private final Map<ErasureRequest, Job> jobs = new HashMap<>();
+
+    /** The latest started job of each customer's purges. */
+    private final Map<Digest, Job> purgeJobs = new HashMap<>();
+
     private final ArrayDeque<Job> awaitingDecision = new ArrayDeque<>();
     private final PriorityQueue<Job> purged = new PriorityQueue<>(Comparator.comparingLong(job -> job.deadlineMillis));
     private final ArrayDeque<Job> finished = new ArrayDeque<>();
@@ -149,8 +156,16 @@ final class Eraser {
             signStatement(purged.remove());
         }
         for (int count = 0; count < 2 * MAX_STATEMENTS_PER_TICK && isDue(finished.peek(), nowMillis); count++) {
-            jobs.remove(finished.remove().request);
+            Job job = finished.remove();
+            jobs.remove(job.request);
+            purgeJobs.remove(job.getDigest(), job);
         }
+    }
+
+    /** Returns the time since the job of the customer's latest purge started, or -1 if that job has been dropped. */
+    long getPurgeAgeMillis(long digestHigh, long digestLow) {
+        Job job = purgeJobs.isEmpty() ? null : purgeJobs.get(new Digest(digestHigh, digestLow));
+        return job == null ? -1 : clock.getNowMillis() - job.startMillis;
     }
 
     /** Checks one job per step, because its customer's header may have to be read from the disk. */
@@ -172,7 +187,11 @@ final class Eraser {
         long sequence = position.getSequence();
         customers.readHeader(position.getDigestHigh(), position.getDigestLow(), header);
         if (header.getSequence() >= sequence) {
+            job.startMillis = nowMillis;
             job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
+            if (job.request.getPurge()) {
+                purgeJobs.put(job.getDigest(), job);
+            }
             purger.requestPurge(job.getDigest(), () -> purged.add(job));
             return true;
         }

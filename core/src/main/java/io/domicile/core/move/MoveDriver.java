@@ -387,6 +387,11 @@ public final class MoveDriver {
         }
     }
 
+    /** Returns the time since this replica began to erase for a recent purge of the customer, or -1. */
+    public long getPurgeAgeMillis(long digestHigh, long digestLow) {
+        return eraser.getPurgeAgeMillis(digestHigh, digestLow);
+    }
+
     private void resumeDeferredAnnouncements() {
         if (announcementCursor == null && hasDeferredAnnouncements) {
             hasDeferredAnnouncements = false;

@@ -87,7 +87,7 @@ public final class CommandExecutor {
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
         reads = new ReadExecutor(
-                localShard, store, new CustomerChangeReader(localShard, settings, store), exports, responses);
+                localShard, store, new CustomerChangeReader(localShard, settings, store), exports, driver, responses);
         writes = new WriteExecutor(
                 localShard,
                 incarnations,

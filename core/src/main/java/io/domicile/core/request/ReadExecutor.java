@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
+import io.domicile.core.move.MoveDriver;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.FeatureSet;
@@ -26,6 +27,7 @@ final class ReadExecutor {
     private final ScanPage scanPage;
     private final CustomerChangeReader customerChanges;
     private final ExportSessions exports;
+    private final MoveDriver driver;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
     private final TransactionEvaluator.RecordReader recordReader = this::readRecord;
     private long digestHigh;
@@ -36,6 +38,7 @@ final class ReadExecutor {
             RecordStore store,
             CustomerChangeReader customerChanges,
             ExportSessions exports,
+            MoveDriver driver,
             ResponseWriter responses) {
         jurisdictionName = Slice.copyOf(
                 ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
@@ -43,6 +46,7 @@ final class ReadExecutor {
         this.store = store;
         this.customerChanges = customerChanges;
         this.exports = exports;
+        this.driver = driver;
         this.responses = responses;
         scanPage = new ScanPage(store);
     }
@@ -104,6 +108,11 @@ final class ReadExecutor {
         response.writeVarint(PlacementResult.HOME_FIELD_NUMBER, placement.getHome());
         response.writeVarint(PlacementResult.EPOCH_FIELD_NUMBER, placement.getEpoch());
         response.writeBool(PlacementResult.PINNED_FIELD_NUMBER, placement.getPinned());
+        long purgeAgeMillis =
+                request.hasProbe() ? driver.getPurgeAgeMillis(request.getDigestHigh(), request.getDigestLow()) : -1;
+        if (purgeAgeMillis >= 0) {
+            response.writeOptionalVarint(PlacementResult.PURGE_AGE_MILLIS_FIELD_NUMBER, purgeAgeMillis);
+        }
         response.endMessage(resultOffset);
         responses.markResidence(placement);
         responses.sendResponse(responder, request.getCallId());

@@ -52,7 +52,7 @@ final class BatchEndpoint {
         }
         RequestOptions options = head.getOptions().withMaxReadBytes(MAX_READ_BYTES / Math.max(1, callCount));
         List<String> servedIds = Collections.synchronizedList(new ArrayList<>());
-        head.setDepartureWatch(new DepartureWatch(client, servedIds));
+        head.setServedCustomerIds(servedIds);
         List<CompletableFuture<OutcomeJson>> outcomes = calls.stream()
                 .map(call -> runCall(role, call, options, servedIds))
                 .toList();

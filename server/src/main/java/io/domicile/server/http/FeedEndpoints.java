@@ -12,6 +12,7 @@ import io.domicile.server.json.StrictJson;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the {@link Gateway} for the change feed. */
@@ -44,11 +45,11 @@ record FeedEndpoints(DomicileClient client) {
 
     CompletableFuture<FullHttpResponse> readChanges(RequestHead head) {
         return client.readChanges(head.requireFeedCursor())
-                .thenCompose(page -> PageEncoder.encodePage(
-                        head,
-                        PageEncoder.estimateBytes(page.events()),
-                        () -> new PageJson(
-                                encodeEvents(page.events()), page.cursor(), page.startTime(), page.resolvedTime())));
+                .thenCompose(page -> PageEncoder.encodePage(head, PageEncoder.estimateBytes(page.events()), () -> {
+                    head.setServedCustomerIds(listCustomerIds(page.events()));
+                    return new PageJson(
+                            encodeEvents(page.events()), page.cursor(), page.startTime(), page.resolvedTime());
+                }));
     }
 
     CompletableFuture<FullHttpResponse> readCustomerChanges(RequestHead head) {
@@ -58,6 +59,16 @@ record FeedEndpoints(DomicileClient client) {
                         PageEncoder.estimateBytes(page.changes()),
                         () -> new CustomerChangesJson(
                                 encodeEvents(page.changes()), page.hasGap(), page.version(), page.hasMore())));
+    }
+
+    private static List<String> listCustomerIds(List<FeedEvent> events) {
+        return events.stream()
+                .flatMap(event -> switch (event) {
+                    case FeedEvent.Change change -> Stream.of(change.customerId());
+                    case FeedEvent.Snapshot snapshot -> snapshot.customerId().stream();
+                    case FeedEvent.Departure _ -> Stream.<String>empty();
+                })
+                .toList();
     }
 
     private static List<FeedEventJson> encodeEvents(List<? extends FeedEvent> events) {

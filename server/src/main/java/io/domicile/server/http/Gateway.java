@@ -111,13 +111,10 @@ final class Gateway implements RequestExecutor {
     public CompletableFuture<FullHttpResponse> executeRequest(Identity caller, RequestHead head, byte[] body) {
         String customerId = head.getCustomerId();
         if (CUSTOMER_READS.contains(head.getEndpoint())) {
-            head.setDepartureWatch(new DepartureWatch(client, List.of(customerId)));
+            head.setServedCustomerIds(List.of(customerId));
         }
         return switch (head.getEndpoint()) {
-            case LIST_CUSTOMERS ->
-                client.listCustomers(head.parseCustomerQuery())
-                        .thenCompose(page -> PageEncoder.encodePage(
-                                head, PageEncoder.estimateBytes(page), () -> CustomerPageJson.of(page)));
+            case LIST_CUSTOMERS -> listCustomers(head);
             case OPEN_FEED -> feed.openFeed(body);
             case READ_CHANGES -> feed.readChanges(head);
             case READ_CUSTOMER_CHANGES -> feed.readCustomerChanges(head);
@@ -190,6 +187,18 @@ final class Gateway implements RequestExecutor {
         };
     }
 
+    private CompletableFuture<FullHttpResponse> listCustomers(RequestHead head) {
+        return client.listCustomers(head.parseCustomerQuery())
+                .thenCompose(page -> PageEncoder.encodePage(head, PageEncoder.estimateBytes(page), () -> {
+                    // A duplicate is listed although every probe is denied.
+                    head.setServedCustomerIds(page.customers().stream()
+                            .filter(entry -> !entry.quarantineReasons().contains("duplicate_id"))
+                            .flatMap(entry -> entry.id().stream())
+                            .toList());
+                    return CustomerPageJson.of(page);
+                }));
+    }
+
     private CompletableFuture<FullHttpResponse> putRecord(RequestHead head, byte[] body) {
         Contents value = Contents.wrap(UnsafeByteOperations.unsafeWrap(body));
         Operation put = Operation.put(head.getResourceName(), value).withCondition(head.getCondition());
@@ -251,7 +260,7 @@ final class Gateway implements RequestExecutor {
                 Math.ceilDiv(options.maxReadBytes(), Math.max(1, parts.parts().size()));
         return client.transactAcross(parts.convertToParts(), options.withMaxReadBytes(partReadBytes))
                 .thenApply(results -> {
-                    head.setDepartureWatch(new DepartureWatch(client, parts.listCustomers(results)));
+                    head.setServedCustomerIds(parts.listCustomers(results));
                     return createJsonResponse(OK, parts.convertResults(results));
                 });
     }

@@ -3,6 +3,7 @@ package io.domicile.server.http;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.client.OperatorCalls;
 import io.domicile.protocol.Role;
 import io.domicile.server.admin.AdminService;
 import io.domicile.server.audit.AuditLog;
@@ -35,6 +36,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -52,6 +54,8 @@ public final class HttpApi {
     private final TlsContexts tls;
     private final RevocationFilter revocations;
     private final Function<EventLoop, Gateway> gatewayFactory;
+    private final Function<EventLoop, DomicileClient> clients;
+    private final AtomicLong watchedCustomerCount = new AtomicLong();
     private final NodeMetrics metrics;
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -72,6 +76,7 @@ public final class HttpApi {
         this.revocations = revocations;
         this.gatewayFactory =
                 loop -> new Gateway(clients.apply(loop), console, admin, clusterSecret, auditLog, monitor, metrics);
+        this.clients = clients;
         this.metrics = metrics;
     }
 
@@ -95,7 +100,8 @@ public final class HttpApi {
         PortLimits probeLimits = PortLimits.createAnonymous("health_port");
         return bindListener(loop, address, channel -> {
             connections.add(channel);
-            new HttpConnection(channel, anonymous, probes, probeLimits, metrics).addToPipeline(channel.pipeline());
+            new HttpConnection(channel, anonymous, probes, createWatcher(loop), probeLimits, metrics)
+                    .addToPipeline(channel.pipeline());
         });
     }
 
@@ -128,13 +134,26 @@ public final class HttpApi {
         connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT_MILLIS);
     }
 
+    private DepartureWatcher createWatcher(EventLoop loop) {
+        DomicileClient client = clients.apply(loop);
+        return new DepartureWatcher(
+                (customerId, acceptsLeaseDenial) -> revocations.isInitialized()
+                        ? OperatorCalls.probeResidence(client, customerId, acceptsLeaseDenial)
+                        : failAsUninitialized(),
+                watchedCustomerCount);
+    }
+
+    private static <T> CompletableFuture<T> failAsUninitialized() {
+        return CompletableFuture.failedFuture(
+                new DomicileException(ErrorCode.UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL));
+    }
+
     private RequestExecutor createExecutor(EventLoop loop) {
         Gateway gateway = gatewayFactory.apply(loop);
         return (caller, head, body) ->
                 revocations.isInitialized() || head.getEndpoint().isDiagnostic()
                         ? gateway.executeRequest(caller, head, body)
-                        : CompletableFuture.failedFuture(
-                                new DomicileException(ErrorCode.UNAVAILABLE, RevocationFilter.UNINITIALIZED_DETAIL));
+                        : failAsUninitialized();
     }
 
     private void acceptChannel(Channel channel) {
@@ -167,6 +186,7 @@ public final class HttpApi {
                                 context.channel(),
                                 caller,
                                 createExecutor(context.channel().eventLoop()),
+                                createWatcher(context.channel().eventLoop()),
                                 limits,
                                 metrics)
                         .addToPipeline(context.pipeline());

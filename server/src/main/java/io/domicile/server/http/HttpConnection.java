@@ -27,7 +27,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +49,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int LINGER_SECONDS = 5;
     private static final String CONSOLE_ADVICE =
             "run 'domicile console', or restart the browser with a certificate from 'cert issue --role operator': ";
+    private static final Set<Endpoint> CUSTOMER_UPLOADS = EnumSet.of(Endpoint.PUT_RECORD, Endpoint.TRANSACT);
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Identity caller;
     private final RequestExecutor executor;
+    private final DepartureWatcher departures;
     private final NodeMetrics metrics;
     private final RequestDecoder decoder = new RequestDecoder();
     private final ConnectionLimit.Entry limitEntry;
@@ -89,6 +94,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isHead;
         boolean keepAlive;
         boolean keepAliveByDefault = true;
+        boolean isUploadWatched;
 
         @Nullable
         RequestHead head;
@@ -100,8 +106,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         RuntimeException refusal;
     }
 
-    HttpConnection(Channel channel, Identity caller, RequestExecutor executor, PortLimits limits, NodeMetrics metrics) {
+    HttpConnection(
+            Channel channel,
+            Identity caller,
+            RequestExecutor executor,
+            DepartureWatcher departures,
+            PortLimits limits,
+            NodeMetrics metrics) {
         this.caller = caller;
+        this.departures = departures;
         this.metrics = metrics;
         this.limitEntry = limits.addClient(channel, caller);
         this.account = limits.openAccount(channel, caller);
@@ -141,6 +154,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        watchIncompleteUpload(context);
+        context.fireChannelReadComplete();
+    }
+
+    /** Watches a body that has not arrived with its head, if the path names its customer. */
+    private void watchIncompleteUpload(ChannelHandlerContext context) {
+        Exchange exchange = receiving;
+        if (exchange != null
+                && exchange.head != null
+                && !exchange.isUploadWatched
+                && CUSTOMER_UPLOADS.contains(exchange.head.getEndpoint())) {
+            exchange.isUploadWatched = true;
+            departures.watchUpload(
+                    context.channel(),
+                    exchange.head.getCustomerId(),
+                    () -> !exchange.equals(receiving),
+                    denial -> refuseAndClose(context, denial));
+        }
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof Drain drain) {
             isDraining = true;
@@ -167,6 +202,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         closing = true;
         if (receiving != null) {
             account.close();
+            receiving.body = null;
             receiving = null;
         }
     }
@@ -289,6 +325,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             account.tryResize(0);
             if (write.isSuccess() && !closing && exchange.keepAlive && !isDraining) {
                 readNextRequest(context.pipeline());
+                watchIncompleteUpload(context);
             } else {
                 context.close();
             }
@@ -313,6 +350,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         receiving = null;
         closing = true;
         exchange.keepAlive = false;
+        exchange.body = null;
         account.close();
         decoder.discardInput(context.channel());
         writeResponse(context, exchange, omitBodyIfHead(exchange, Responses.createErrorResponse(refusal)));
@@ -327,9 +365,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             response.headers().set("Connection", exchange.keepAlive ? "keep-alive" : "close");
         }
         ChannelFuture write = new ResponseWriter(context, account).writeResponse(response);
-        DepartureWatch watch = exchange.head == null ? null : exchange.head.getDepartureWatch();
-        if (watch != null && !write.isDone() && response.status().equals(HttpResponseStatus.OK)) {
-            watch.watchWrite(write);
+        List<String> customerIds = exchange.head == null ? List.of() : exchange.head.getServedCustomerIds();
+        if (!customerIds.isEmpty() && !write.isDone() && response.status().equals(HttpResponseStatus.OK)) {
+            departures.watchResponse(write, customerIds, exchange.startNanos);
         }
         return write;
     }

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The routed and decoded request line and headers. Malformed input is a {@link DomicileException} that quotes none of it.
@@ -47,7 +46,7 @@ final class RequestHead {
     private final Map<String, List<String>> parameters;
     private RequestOptions options;
     private LongConsumer memoryReserver = _ -> {};
-    private volatile @Nullable DepartureWatch departureWatch;
+    private volatile List<String> servedCustomerIds = List.of();
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
     private final boolean serializesFiles;
@@ -102,14 +101,13 @@ final class RequestHead {
         return resourceName;
     }
 
-    /** Returns null unless the response has records of known customers. */
-    @Nullable
-    DepartureWatch getDepartureWatch() {
-        return departureWatch;
+    /** Returns the customers whose contents the response can have. */
+    List<String> getServedCustomerIds() {
+        return servedCustomerIds;
     }
 
-    void setDepartureWatch(DepartureWatch watch) {
-        departureWatch = watch;
+    void setServedCustomerIds(List<String> customerIds) {
+        servedCustomerIds = customerIds;
     }
 
     void setMaxReadBytes(int byteCount) {

@@ -23,9 +23,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,7 @@ class HttpConnectionTest {
     private final PortLimits limits = new PortLimits(
             new ConnectionLimit("handshakes", 1), new ConnectionLimit("clients", 301), budget, new TransferQueue());
     private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final CompletableFuture<OptionalLong> probeResult = new CompletableFuture<>();
 
     @BeforeEach
     void openConnection() {
@@ -63,6 +66,7 @@ class HttpConnectionTest {
                         channel,
                         new Identity("test", "eu", "eu-1", Role.APP, "app"),
                         executor,
+                        new DepartureWatcher((_, _) -> probeResult, new AtomicLong()),
                         limits,
                         new NodeMetrics(0))
                 .addToPipeline(channel.pipeline());
@@ -83,6 +87,39 @@ class HttpConnectionTest {
         assertThat(calls).extracting(Call::endpoint).containsExactly(Endpoint.PUT_RECORD, Endpoint.GET_RECORD);
         assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
         assertThat(channel.isOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersIncompleteUploadWithDenialOfProbe(boolean isPipelined) {
+        sendText((isPipelined ? GET : "") + PUT + "Content-Length: 2\r\n\r\nv");
+        if (isPipelined) {
+            completeLastCall();
+        }
+
+        failProbes(ErrorCode.CUSTOMER_NOT_FOUND);
+
+        assertThat(readOutput()).startsWith("HTTP/1.1 404").contains("customer_not_found");
+        assertThat(budget.getUsedBytes()).isZero();
+        sendText("1");
+        assertThat(calls).extracting(Call::endpoint).doesNotContain(Endpoint.PUT_RECORD);
+    }
+
+    @Test
+    void continuesUploadWhileProbesAreUnavailable() {
+        sendText(PUT + "Content-Length: 2\r\n\r\nv");
+
+        failProbes(ErrorCode.UNAVAILABLE);
+
+        assertThat(sendText("1")).isEmpty();
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
+    }
+
+    private void failProbes(ErrorCode code) {
+        probeResult.completeExceptionally(new DomicileException(code, "the probe has failed"));
+        channel.advanceTimeBy(DepartureWatcher.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
+        channel.runPendingTasks();
     }
 
     /** After the caller's FIN, the transport reads all input, even without auto-read. */

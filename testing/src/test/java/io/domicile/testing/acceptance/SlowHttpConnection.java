@@ -48,9 +48,9 @@ final class SlowHttpConnection implements AutoCloseable {
         return Integer.parseInt(prefix.substring(prefix.indexOf(' ') + 1));
     }
 
-    /** Puts a value of 1 MB at {@code path}. It starts with {@code prefix}, and the rest follows at 10 bytes/s. */
-    void startUpload(String path, String prefix) throws IOException {
-        writeText("PUT " + path + " HTTP/1.1\r\nHost: node\r\nContent-Length: 1000000\r\n\r\n" + prefix);
+    /** Sends a body of 1 MB. It starts with {@code prefix}, and the rest follows at 10 bytes/s. */
+    void startUpload(String methodAndPath, String prefix) throws IOException {
+        writeText(methodAndPath + " HTTP/1.1\r\nHost: node\r\nContent-Length: 1000000\r\n\r\n" + prefix);
         repeatInBackground(() -> {
             writeText("x");
             return true;

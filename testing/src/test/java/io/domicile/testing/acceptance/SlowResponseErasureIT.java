@@ -33,6 +33,8 @@ class SlowResponseErasureIT {
     private static final Marker VALUE = new Marker(1, Marker.Field.VALUE);
     private static final String READS = """
             {"operations": [{"op": "get", "key": "large"}, {"op": "get", "key": "large"}]}""";
+    private static final String BATCH_PREFIX = """
+            {"calls": [{"customer": "%s", "operations": [{"op": "put", "key": "key", "value": "%s""";
 
     /** On a busy machine, a timeout can end a slow transfer before {@code done}. Every round must keep the promise. */
     private static final int ROUND_COUNT = 3;
@@ -77,14 +79,13 @@ class SlowResponseErasureIT {
     }
 
     @Test
-    @ExpectedToFail(value = "No departure ends an upload", withExceptions = KnownBugException.class)
     void heapHasNoSlowUploadAtDone() throws IOException {
         for (int round = 0; round < ROUND_COUNT; round++) {
             String customerId = "eu:upload" + round;
             Marker marker = new Marker(20 + round, Marker.Field.VALUE);
             ADMIN.createCustomer(customerId);
             try (SlowHttpConnection connection = new SlowHttpConnection(ADMIN)) {
-                connection.startUpload("/v1/customers/" + customerId + "/records/key", marker.getText());
+                connection.startUpload("PUT /v1/customers/" + customerId + "/records/key", marker.getText());
 
                 checkHeapAtDone(connection, marker, "customer erase " + customerId + " --wait");
             }
@@ -92,7 +93,23 @@ class SlowResponseErasureIT {
     }
 
     @Test
-    @ExpectedToFail(value = "No departure ends a page of the feed", withExceptions = KnownBugException.class)
+    @ExpectedToFail(value = "The path of a batch names no customer", withExceptions = KnownBugException.class)
+    void heapHasNoSlowBatchUploadAtDone() throws IOException {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            String customerId = "eu:batch" + round;
+            Marker marker = new Marker(60 + round, Marker.Field.VALUE);
+            ADMIN.createCustomer(customerId);
+            try (SlowHttpConnection connection = new SlowHttpConnection(ADMIN)) {
+                connection.startUpload("POST /v1/batch", BATCH_PREFIX.formatted(customerId, marker.getText()));
+
+                KnownBugException.throwIf(
+                        hasMarkerAtDone(connection, marker, "customer erase " + customerId + " --wait"),
+                        "the gateway's heap has " + marker + " at done");
+            }
+        }
+    }
+
+    @Test
     void heapHasNoSlowFeedPageAtDone() throws IOException {
         CLUSTER.runUntilSuccess("feed enable --region eu-1");
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -114,7 +131,6 @@ class SlowResponseErasureIT {
     }
 
     @Test
-    @ExpectedToFail(value = "No departure ends a page of a listing", withExceptions = KnownBugException.class)
     void heapHasNoSlowListingPageAtDone() throws IOException {
         createCustomersWithLongIds(5_000);
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -127,7 +143,6 @@ class SlowResponseErasureIT {
     }
 
     @Test
-    @ExpectedToFail(value = "No purge ends a response", withExceptions = KnownBugException.class)
     void heapHasNoSlowResponseAtEndOfPurge() throws IOException {
         for (int round = 0; round < ROUND_COUNT; round++) {
             String customerId = "eu:purge" + round;
@@ -217,8 +232,15 @@ class SlowResponseErasureIT {
         throw new AssertionError("no request of " + path + " got status 200");
     }
 
-    /** Runs {@code commandLines}, and also checks that nothing but {@code connection} keeps {@code marker} in the heap. */
     private void checkHeapAtDone(SlowHttpConnection connection, Marker marker, String... commandLines)
+            throws IOException {
+        assertThat(hasMarkerAtDone(connection, marker, commandLines))
+                .as("the gateway's heap has %s at done", marker)
+                .isFalse();
+    }
+
+    /** Runs {@code commandLines}, and also checks that nothing but {@code connection} keeps {@code marker} in the heap. */
+    private boolean hasMarkerAtDone(SlowHttpConnection connection, Marker marker, String... commandLines)
             throws IOException {
         List.of(commandLines).forEach(CLUSTER::runUntilSuccess);
         boolean hasMarkerAtDone = hasMarkerInHeap(marker);
@@ -226,7 +248,7 @@ class SlowResponseErasureIT {
         connection.close();
 
         ClusterExtension.waitUntil("the heap lacks the marker after the close", () -> !hasMarkerInHeap(marker));
-        KnownBugException.throwIf(hasMarkerAtDone, "the gateway's heap has " + marker + " at done");
+        return hasMarkerAtDone;
     }
 
     private boolean hasMarkerInHeap(Marker marker) {
