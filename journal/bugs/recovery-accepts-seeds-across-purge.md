@@ -13,5 +13,6 @@ Whether the purged values could then outlast the receipt was not tested.
 
 **Test.** `SeedConsistencyTest.detectsSeedsFromBeforeAndAfterPurgeInBackup` failed before.
 
-**Open.** The checksum is that of the audit, which precedes the copy. If the agent finishes the purge between them, the seeds still differ unnoticed, as in seed 3,001,298, and the audit has judged another state.
-`detectsPurgeBetweenAuditAndCopy` is expected to fail. No fix was tried: the seeder could compare each copied header with the audit's and fail, but a repeat must then accept the partial seed of another checksum.
+**Second fix.** The checksum is that of the audit, which precedes the copy. If the agent finished the purge between them, the seeds still differed unnoticed, and the audit had judged another state.
+The audit now keeps each customer's share of the checksum, its match and its time, unless they are the default. The copy compares every first part with them, and fails on a difference, also after a salvage.
+The operator must then empty the directory, as after any seed with another checksum. The simulator's operator does so once, and only if the repository has changed. `detectsPurgeBetweenAuditAndCopy` failed before.

@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupPart;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.PartPresence;
 import io.domicile.protocol.wire.PartQuery;
@@ -42,6 +43,13 @@ public final class SeedAudit {
     /** The state of a resident that the backup has in place of that at the seed's time. */
     private record InexactState(Digest digest, int incarnation, long time) {}
 
+    /** What a running agent can change about a customer, as by a purge or a salvage. */
+    private record StateSummary(long checksum, BackupMatch match, long time) {
+        static StateSummary summarizeState(BackupCustomer first) {
+            return new StateSummary(computeStateChecksum(first), first.getMatch(), first.getTime());
+        }
+    }
+
     private final Topology topology;
     private final PartLister lister;
     private final long agentDiskId;
@@ -50,6 +58,11 @@ public final class SeedAudit {
     private final Set<Digest> unreadableDigests = new HashSet<>();
     private final Set<Digest> departedDigests = new HashSet<>();
     private final List<InexactState> inexactStates = new ArrayList<>();
+
+    /** Omits the customers with the {@link #defaultSummary}, and those without records. */
+    private final Map<Digest, StateSummary> summariesByDigest = new HashMap<>();
+
+    private final StateSummary defaultSummary;
     private final Set<Digest> restoredDigests = new TreeSet<>();
     private final Set<Integer> exactIncarnations = new HashSet<>();
 
@@ -73,6 +86,7 @@ public final class SeedAudit {
         this.topology = topology;
         this.time = time;
         lister = new PartLister(backup, time);
+        defaultSummary = new StateSummary(0, BackupMatch.BACKUP_MATCH_EXACT, time);
     }
 
     /** Evaluates a seed of {@code time} from {@code backup}, which reads {@code agent}. */
@@ -110,6 +124,20 @@ public final class SeedAudit {
         return partsByDigest.containsKey(digest) || unreadableDigests.contains(digest);
     }
 
+    /** Throws {@link BackupException} if {@code first}, the first part of a copied customer, has records of a state that was not audited. */
+    void requireAuditedState(BackupCustomer first) {
+        Digest digest = PartLister.getDigest(first);
+        if (hasSeededRecords(first)
+                && !unreadableDigests.contains(digest)
+                && !StateSummary.summarizeState(first).equals(summariesByDigest.getOrDefault(digest, defaultSummary))) {
+            throw new BackupException(
+                    FailureCode.FAILURE_CODE_CONDITION_FAILED,
+                    "the agent has changed the state of customer " + digest
+                            + " during the seed, as by a purge or a repair;"
+                            + " give this node and all seeded nodes empty data directories, and seed them again");
+        }
+    }
+
     /** Identifies the agent, the inexact customers, the findings and the {@link #stateChecksum}. Digests and disk ids are random, so a sum is enough. */
     long computeChecksum() {
         return agentDiskId
@@ -135,6 +163,10 @@ public final class SeedAudit {
         }
         if (!isSeededWithRecords(summary)) {
             return;
+        }
+        StateSummary state = StateSummary.summarizeState(summary);
+        if (!state.equals(defaultSummary)) {
+            summariesByDigest.putIfAbsent(PartLister.getDigest(summary), state);
         }
         if (summary.getPrecedesRestore()) {
             restoredDigests.add(PartLister.getDigest(summary));
@@ -303,13 +335,21 @@ public final class SeedAudit {
 
     /** Notes a resident without a readable history, because the seed's own read need not reach the damage. */
     private boolean isSeededWithRecords(BackupCustomer summary) {
-        if (!Customers.isResident(summary.getHeader()) || SeedHeaders.isOmitted(summary)) {
+        if (!isSeededResident(summary)) {
             return false;
         } else if (summary.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
             unreadableDigests.add(PartLister.getDigest(summary));
             return false;
         }
         return true;
+    }
+
+    private static boolean hasSeededRecords(BackupCustomer summary) {
+        return isSeededResident(summary) && summary.getMatch() != BackupMatch.BACKUP_MATCH_NONE;
+    }
+
+    private static boolean isSeededResident(BackupCustomer summary) {
+        return Customers.isResident(summary.getHeader()) && !SeedHeaders.isOmitted(summary);
     }
 
     private static boolean hasLaterWrites(BackupCustomer summary) {

@@ -252,6 +252,7 @@ public final class ShardSeeder {
     }
 
     private @Nullable OpenCustomer beginCustomer(BackupCustomer first) {
+        audit.requireAuditedState(first);
         highestIncarnation = Math.max(highestIncarnation, first.getPartitionIncarnation());
         Digest digest = PartLister.getDigest(first);
         CustomerHeader header = SeedHeaders.createHeader(first, audit.needsQuarantine(digest));

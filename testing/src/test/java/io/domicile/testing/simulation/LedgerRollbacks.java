@@ -5,11 +5,13 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.client.internal.TransactionAuditor;
+import io.domicile.core.backup.BackupException;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupReport;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -120,9 +122,9 @@ final class LedgerRollbacks {
         Runnable endLoss = acceptLoss(agent.jurisdiction, time, true);
         int regionMask = random.nextInt(1, 1 << Topology.REGION_COUNT);
         List<BackupCustomer> initialStates = readSeedStates(agent, time);
-        seedRegions(agent, time, regionMask);
+        boolean isSeeded = trySeedRegions(agent, time, regionMask);
         List<BackupCustomer> finalStates = readSeedStates(agent, time);
-        if (hasDifferentSeeds(agent.jurisdiction)) {
+        if (!isSeeded || hasDifferentSeeds(agent.jurisdiction)) {
             require(
                     !finalStates.equals(initialStates),
                     Invariant.BACKUP,
@@ -150,6 +152,19 @@ final class LedgerRollbacks {
         for (SimulatedNode node : cluster.listNodes(jurisdiction)) {
             node.holdDown(true);
             node.replaceDevice(true);
+        }
+    }
+
+    /** Returns false if a seed has failed because the agent has changed an audited state. */
+    private boolean trySeedRegions(SimulatedBackupAgent agent, long time, int regionMask) {
+        try {
+            seedRegions(agent, time, regionMask);
+            return true;
+        } catch (BackupException e) {
+            if (e.getCode() != FailureCode.FAILURE_CODE_CONDITION_FAILED) {
+                throw e;
+            }
+            return false;
         }
     }
 

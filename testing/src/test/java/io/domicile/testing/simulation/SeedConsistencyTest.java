@@ -26,7 +26,6 @@ import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
 class SeedConsistencyTest {
@@ -477,7 +475,6 @@ class SeedConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The seed's checksum is that of its audit", withExceptions = KnownBugException.class)
     void detectsPurgeBetweenAuditAndCopy() {
         BackupScript.runWithoutPayee(backups -> {
             FaultScript script = backups.script;
@@ -500,9 +497,11 @@ class SeedConsistencyTest {
                 isRefused = true;
             }
 
-            boolean wasRefused = isRefused;
             assertThat(agent.runsBackgroundSteps).isTrue();
-            KnownBugException.checkPromise(() -> assertThat(wasRefused).isTrue());
+            assertThat(isRefused).isTrue();
+            backups.wipeDisks(EU);
+            script.cluster.listNodes(EU).forEach(node -> backups.seedNode(node, time));
+            startNodesAndRequireRecoverable(script);
         });
     }
 
