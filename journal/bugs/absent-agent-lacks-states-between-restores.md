@@ -6,10 +6,19 @@
 
 **Cause.** The first restore ends with a snapshot. An agent that reads it late needs the replaced records of every later change, and a change of a quarantined customer has no journal record.
 
-**Open.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` is expected to fail. The restore of groups stays, because the bug that it fixes served half of a transfer.
+**Fix.** At feature level 2, in a jurisdiction with an agent, the leader adds a `RestoreStep` to each change of such a restore: its mutations, and the time of its predecessor. It expires with the journal, and moves and purges omit it.
+If one window has all steps, the feed sends them to a backup as one change, with their replaced records if the customer awaits a snapshot. The chain continues, and lists the unfinished period as a gap.
+The predecessors' times prove that no change is missing. Otherwise the agent takes a snapshot as before. Replicas apply nothing differently, and other readers of the feed still get a snapshot.
 
-| Attempt | Result |
+**Cost.** The log and the store have each value of such a restore twice, up to 4 MiB per customer. The agent saves a snapshot. The effect on speed was not measured.
+
+**Tests.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` failed before. `AbsentAgentRestoreTest` has the gap, a purge in place of the first restore, the limit and the erasure of the steps.
+
+**Open.** The gap remains if neither restore reaches the agent as one change: it exceeds 4 MiB, replaces all records, or spans the end of a window. `hasStateBetweenTwoLargeRestores` is expected to fail.
+A step cannot be larger, since it shares an entry of 8 MiB with its change.
+
+| Other attempt | Result |
 |---|---|
-| `JournalWriter` journals the parts of an unfinished restore as ordinary changes, so no snapshot follows | Built and undone. That test passes, but `servesNoHalfTransferAfterInterruptedCommand` fails: the audit accepts a repeat for only the restored customer. By the code, it recognizes an unfinished restore by the gap in the chain. |
+| `JournalWriter` journals the parts of an unfinished restore as ordinary changes, so no snapshot follows | Built and undone. `servesNoHalfTransferAfterInterruptedCommand` fails: the audit recognizes an unfinished restore by the end of the chain. |
 | A restore waits until every agent has the previous snapshot | Not built. A dead agent would block restores. |
-| The replaced records of the second restore, and of all later changes, fill the first snapshot | Not built, and the most promising. The leader must add them for a quarantined customer, the feed must send them across the break, and `CustomerUpdate.fillSnapshot` must fill earlier chains. That needs a gated format, and proof that no change lacks them: a mistake would turn a named gap into missing records. |
+| The replaced records of all later changes fill the first snapshot | Not built. They exist only while the leader remembers the customer, and have the same limit. |

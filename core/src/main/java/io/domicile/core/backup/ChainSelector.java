@@ -43,19 +43,32 @@ final class ChainSelector {
                 .toList();
         for (BackupChain chain : complete.reversed()) {
             if (getFirstCut(chain) <= time && time <= getLastCut(chain)) {
-                return new Selection(BackupMatch.BACKUP_MATCH_EXACT, chain, time, 0);
+                return avoidGap(new Selection(BackupMatch.BACKUP_MATCH_EXACT, chain, time, 0));
             }
         }
         long nextTime = 0;
         for (BackupChain chain : complete.reversed()) {
             if (getFirstCut(chain) <= time) {
-                return new Selection(BackupMatch.BACKUP_MATCH_EARLIER, chain, getLastCut(chain), nextTime);
+                return avoidGap(new Selection(BackupMatch.BACKUP_MATCH_EARLIER, chain, getLastCut(chain), nextTime));
             } else if (chain.getTime() <= time || chain.equals(complete.getFirst())) {
                 return new Selection(BackupMatch.BACKUP_MATCH_LATER, chain, getFirstCut(chain), 0);
             }
             nextTime = getFirstCut(chain);
         }
         return null;
+    }
+
+    /** Returns the state before the gap that has the time of {@code state}, if any. No first cut is in a gap, since its customer was served. */
+    private static Selection avoidGap(Selection state) {
+        return state.chain.getGapsList().stream()
+                .filter(gap -> gap.getStartTime() <= state.time && state.time < gap.getEndTime())
+                .findFirst()
+                .map(gap -> new Selection(
+                        BackupMatch.BACKUP_MATCH_EARLIER,
+                        state.chain,
+                        gap.getStartTime() - 1,
+                        state.nextTime != 0 ? state.nextTime : gap.getEndTime()))
+                .orElse(state);
     }
 
     private static long getFirstCut(BackupChain chain) {

@@ -3,11 +3,13 @@ package io.domicile.core.backup;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.BackupGap;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -19,6 +21,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +134,10 @@ final class CustomerUpdate {
         ReplacedRecords replaced = null;
         for (StoredRecord mutation : change.getMutationsList()) {
             if (!SystemKeys.isReplacedRecordsKey(Slice.copyOf(mutation.getKey()))) {
-                addVersion(change, mutation, change.getTime());
+                addVersion(
+                        change,
+                        Objects.requireNonNullElse(findEarlierRestores(change, mutation), mutation),
+                        change.getTime());
             } else if (!mutation.getDeleted()) {
                 replaced = Slice.copyOf(mutation.getValue()).parseMessage(ReplacedRecords.parser());
             }
@@ -140,11 +146,28 @@ final class CustomerUpdate {
         if (chains != null || change.getTime() <= previous.source().getCommitTime()) {
             fillSnapshot(change, replaced);
         }
+        if (change.getGapStartTime() != 0) {
+            addGap(BackupGap.newBuilder()
+                    .setStartTime(change.getGapStartTime())
+                    .setEndTime(change.getTime())
+                    .build());
+        }
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
             lastWriteTime = change.getTime();
             mutations.add(PartRecords.encodeWrite(change, new Stamp(incarnation, change.getTime()), presentHeader));
         }
+    }
+
+    /** After a crash, the feed can repeat the change of {@code gap}, whose chain may have ended since. */
+    private void addGap(BackupGap gap) {
+        loadChains()
+                .replaceAll(chain -> chain.getIncarnation() == incarnation
+                                && chain.getTime() < gap.getStartTime()
+                                && (!chain.hasEndTime() || chain.getEndTime() >= gap.getStartTime())
+                                && !chain.getGapsList().contains(gap)
+                        ? chain.toBuilder().addGaps(gap).build()
+                        : chain);
     }
 
     /** Stores the records that the last snapshot has omitted because {@code change} had replaced them, or notes that they are unknown. */
@@ -206,7 +229,18 @@ final class CustomerUpdate {
         for (StoredRecord record : page.getMutationsList()) {
             boolean mayBeLater = hasLaterWrite && record.getVersion() > page.getVersion();
             addVersion(page, record, mayBeLater ? presentHeader.getCommitTime() : page.getTime());
+            StoredRecord earlierRestores = mayBeLater ? findEarlierRestores(page, record) : null;
+            if (earlierRestores != null) {
+                addVersion(page, earlierRestores, page.getTime());
+            }
         }
+    }
+
+    /** The feed sends the present list of restores. Returns that of {@code event} if {@code record} is a later one, and otherwise null. */
+    private static @Nullable StoredRecord findEarlierRestores(ChangeEvent event, StoredRecord record) {
+        return record.getVersion() > event.getVersion() && record.getKey().equals(SystemKeys.RESTORES)
+                ? UndoneWrites.truncateHistory(record, event.getVersion())
+                : null;
     }
 
     private void addSnapshotParts(ChangeEvent page, List<BackupChain> list) {

@@ -130,10 +130,18 @@ final class HistoryCleaner {
     private List<BackupChain> trimChains() {
         return repository.readChains(digest).stream()
                 .filter(chain -> !Stamp.forStart(chain).isBefore(start))
-                .map(chain -> Stamp.forStart(chain).equals(start)
-                        ? chain.toBuilder().setCleanedTime(lastWriteTime).build()
-                        : chain)
+                .map(chain -> Stamp.forStart(chain).equals(start) ? markCleaned(chain) : chain)
                 .toList();
+    }
+
+    private BackupChain markCleaned(BackupChain chain) {
+        return chain.toBuilder()
+                .setCleanedTime(lastWriteTime)
+                .clearGaps()
+                .addAllGaps(chain.getGapsList().stream()
+                        .filter(gap -> gap.getEndTime() > lastWriteTime)
+                        .toList())
+                .build();
     }
 
     private static StoredRecord createRemoval(ByteString key) {

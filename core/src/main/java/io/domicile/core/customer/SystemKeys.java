@@ -63,6 +63,11 @@ public final class SystemKeys {
         return createTimeKey(REPLACED_RECORDS_KIND, commitTime);
     }
 
+    /** The key of the {@code RestoreStep} of the change at {@code commitTime}. It has the kind of the {@code ReplacedRecords}. */
+    public static ByteString forRestoreStep(long commitTime) {
+        return forReplacedRecords(commitTime).concat(ByteString.copyFrom(new byte[] {'s'}));
+    }
+
     public static boolean isReplacedRecordsKey(Slice key) {
         return isSystemKey(key) && key.getLength() > 1 && key.getByte(1) == REPLACED_RECORDS_KIND;
     }

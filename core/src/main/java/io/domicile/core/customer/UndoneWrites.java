@@ -46,6 +46,22 @@ public final class UndoneWrites {
                 .build();
     }
 
+    /** Returns {@code history} without the restores after {@code maxVersion}, or null if none remains. */
+    public static @Nullable StoredRecord truncateHistory(StoredRecord history, long maxVersion) {
+        List<Restore> restores = decodeRestores(Slice.copyOf(history.getValue())).stream()
+                .filter(restore -> restore.getVersion() <= maxVersion)
+                .toList();
+        return restores.isEmpty()
+                ? null
+                : history.toBuilder()
+                        .setValue(RestoreHistory.newBuilder()
+                                .addAllRestores(restores)
+                                .build()
+                                .toByteString())
+                        .setVersion(restores.getLast().getVersion())
+                        .build();
+    }
+
     /** Returns whether the last restore of {@code history} has returned to {@code restoredVersion}, and has {@code version}. */
     public static boolean endsWithRestore(@Nullable StoredRecord history, long restoredVersion, long version) {
         if (history == null || history.getVersion() != version) {

@@ -230,8 +230,26 @@ final class PageWriter {
         long time = scannedTime[0];
         window.setCustomerTime(time);
         if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
-            startSnapshot(breaks.isEmpty() ? null : breaks.getFirst(), customerId);
+            JournalReader.Entry next = breaks.isEmpty() ? null : breaks.getFirst();
+            if (next == null || !tryWriteRestore(next, time, customerId)) {
+                startSnapshot(next, customerId);
+            }
         }
+    }
+
+    /** Returns whether {@code next} ends a restore that a backup can get as the one change after {@code knownTime}. */
+    private boolean tryWriteRestore(JournalReader.Entry next, long knownTime, ByteString customerId) {
+        if (!isForBackup || next.time() > endTime || next.isExpired(header)) {
+            return false;
+        }
+        ChangeEvent.Builder event = next.toEvent(digest, customerId);
+        if (!new RestoreStepReader(customers.getStore(), digest).tryAddRestore(event, knownTime)) {
+            return false;
+        }
+        remainingBytes -= event.build().getSerializedSize();
+        addEvent(event);
+        window.setCustomerTime(next.time());
+        return true;
     }
 
     /** {@code next} is the first entry after a break. */

@@ -23,6 +23,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -428,13 +429,23 @@ public final class OwnedCustomer implements ExpiryContext {
                 Digest.isCatalog(digestHigh, digestLow) ? 0 : customers.getJournalRetentionSeconds();
         PartitionEntry entry =
                 partition.getLogs().getEntryView().wrapChange(leader.getTerm(), encodedChange, journalRetentionSeconds);
-        if (Customers.isServed(getPlacement())
-                && customers
-                        .getReplacedRecordWriter()
-                        .needsReplacedRecords(entry.getChange(), journalRetentionSeconds)) {
+        ReplacedRecordWriter writer = customers.getReplacedRecordWriter();
+        boolean isRestoreStep = writer.isEnabled()
+                && journalRetentionSeconds != 0
+                && RestoreStepWriter.isRestoreStep(getPlacement(), entry.getChange());
+        boolean needsReplacedRecords = (isRestoreStep || Customers.isServed(getPlacement()))
+                && writer.needsReplacedRecords(entry.getChange(), journalRetentionSeconds);
+        if (isRestoreStep || needsReplacedRecords) {
             // The request's read limit bounds its response, which has none of these records.
             customers.getStore().setReadLimit(0);
-            Slice extended = ReplacedRecordWriter.addReplacedRecords(this, encodedChange, journalRetentionSeconds);
+            Slice extended = isRestoreStep
+                    ? RestoreStepWriter.addRestoreStep(
+                            this, encodedChange, readLastCommitTime(), journalRetentionSeconds)
+                    : encodedChange;
+            if (extended != null && needsReplacedRecords) {
+                extended = Objects.requireNonNullElse(
+                        ReplacedRecordWriter.addReplacedRecords(this, extended, journalRetentionSeconds), extended);
+            }
             // Full disks admit a resolve or an expiry only for its own size, so the backup gets a gap instead.
             if (extended == null
                     || (extended.getLength() - encodedChange.getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
@@ -457,6 +468,11 @@ public final class OwnedCustomer implements ExpiryContext {
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
         hasNoProposal = false;
+    }
+
+    private long readLastCommitTime() {
+        Proposals.Proposal pending = findLastProposal();
+        return (pending != null ? getProposals().readHeader(pending) : header).getCommitTime();
     }
 
     private Proposals.@Nullable Proposal findLastProposal() {

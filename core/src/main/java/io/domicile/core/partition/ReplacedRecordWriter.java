@@ -1,5 +1,6 @@
 package io.domicile.core.partition;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -32,6 +33,11 @@ public final class ReplacedRecordWriter {
         while (!snapshotTimes.isEmpty() && snapshotTimes.firstEntry().getValue() <= time) {
             snapshotTimes.pollFirstEntry();
         }
+    }
+
+    /** Returns whether the jurisdiction has an agent, and the feature level at which changes may have records for it. */
+    boolean isEnabled() {
+        return restorePoint != Long.MAX_VALUE;
     }
 
     void observeReplacement(Digest digest, long commitTime) {
@@ -77,11 +83,18 @@ public final class ReplacedRecordWriter {
         if (!mutatesUserRecord) {
             return null;
         }
+        return addExpiringRecord(
+                change,
+                SystemKeys.forReplacedRecords(change.getHeader().getCommitTime()),
+                value.getSlice(),
+                retentionSeconds);
+    }
+
+    /** Returns {@code change} with a system record that expires with its journal record. */
+    static Slice addExpiringRecord(ChangeView change, ByteString key, Slice value, int retentionSeconds) {
         RecordView mutation = new RecordView();
-        mutation.getKey()
-                .wrap(SystemKeys.forReplacedRecords(change.getHeader().getCommitTime())
-                        .toByteArray());
-        mutation.getValue().wrap(value.getSlice());
+        mutation.getKey().wrap(key.toByteArray());
+        mutation.getValue().wrap(value);
         // A delta needs a version above that of the preceding header.
         mutation.setMetadata(
                 change.getHeader().getVersion() + 1,

@@ -10,7 +10,6 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup names the customers without whom it would leave a part of a transaction, and no others. */
 class RestoreConsistencyTest {
@@ -395,7 +393,6 @@ class RestoreConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An unfinished restore has no journal record", withExceptions = KnownBugException.class)
     void absentAgentKeepsStatesBetweenTwoGroupRestores() {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
@@ -411,8 +408,7 @@ class RestoreConsistencyTest {
             backups.getAgent(EU).start();
             backups.waitForRestorePoint(EU);
 
-            List<String> values = backups.readExactValues(EU, timeBetween);
-            KnownBugException.checkPromise(() -> assertThat(values).contains("7"));
+            assertThat(backups.readExactValues(EU, timeBetween)).contains("7");
         });
     }
 

@@ -1,0 +1,188 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
+import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
+import io.domicile.protocol.wire.BackupQuery;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.testing.KnownBugException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An agent that reads the feed after restores has the same states as one that has followed it. */
+class AbsentAgentRestoreTest {
+    @Test
+    void hasEveryStateExceptDuringUnfinishedRestore() {
+        BackupScript.run(backups -> {
+            RestoreRecords.Builder first = stopAgentAndCreatePart(backups, "key", "restored");
+            backups.script.write(EU, "key", "undone");
+            long timeBefore = backups.takeTime(EU);
+            long epoch = sendFirstPart(backups, first);
+            long timeDuring = backups.takeTime(EU);
+            sendLastPart(backups, createPart(backups, "other", "second part"), epoch);
+            long timeAfter = backups.takeTime(EU);
+            backups.script.cluster.listNodes(EU).forEach(node -> node.holdDown(true));
+            backups.script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            backups.script.write(EU, "key", "newest");
+
+            long newestTime = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, timeBefore)).containsExactly("undone");
+            BackupCustomer gap = backups.getAgent(EU).readCustomer(backups.script.customer.digest(), timeDuring);
+            assertThat(gap.getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_EARLIER);
+            assertThat(BackupTest.listValues(gap)).containsExactly("undone");
+            assertThat(gap.getNextTime()).isBetween(timeDuring, timeAfter);
+            assertThat(backups.readExactValues(EU, gap.getNextTime())).containsExactly("restored", "second part");
+            assertThat(backups.readExactValues(EU, timeAfter)).containsExactly("restored", "second part");
+            assertThat(backups.readExactValues(EU, newestTime)).containsExactly("newest", "second part");
+        });
+    }
+
+    @Test
+    void hasStateBetweenPurgeAndGroupRestore() {
+        BackupScript.run(backups -> {
+            backups.script.write(EU, "other", "kept");
+            RestoreRecords.Builder first = stopAgentAndCreatePart(backups, "key", "restored");
+            backups.script.waitForMove(PurgeAndHoldTest.startPurge(backups.script), MoveState.MOVE_STATE_ERASING);
+            long timeBetween = backups.takeTime(EU);
+            sendLastPart(backups, createPart(backups, "other", "second part"), sendFirstPart(backups, first));
+
+            long newestTime = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, timeBetween)).containsExactly("old", "kept");
+            assertThat(backups.readExactValues(EU, newestTime)).containsExactly("restored", "second part");
+        });
+    }
+
+    @Test
+    void takesSnapshotAfterRestoreThatIsTooLargeForOneChange() {
+        BackupScript.run(backups -> {
+            String largeValue = "v".repeat(3 << 20);
+            long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", largeValue));
+            sendLastPart(backups, createPart(backups, "other", largeValue), epoch);
+
+            long time = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, time))
+                    .extracting(String::length)
+                    .containsExactly(largeValue.length(), largeValue.length());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A large restore has no steps", withExceptions = KnownBugException.class)
+    void hasStateBetweenTwoLargeRestores() {
+        BackupScript.run(backups -> {
+            String largeValue = "v".repeat(3 << 20);
+            RestoreRecords.Builder first = stopAgentAndCreatePart(backups, "key", largeValue);
+            sendLastPart(backups, createPart(backups, "other", largeValue), sendFirstPart(backups, first));
+            long timeBetween = backups.takeTime(EU);
+            sendLastPart(backups, createPart(backups, "other", largeValue), sendFirstPart(backups, first));
+
+            startAgent(backups);
+
+            List<String> values = backups.readExactValues(EU, timeBetween);
+            KnownBugException.throwIf(values.isEmpty(), "the backup has no state of that time");
+            assertThat(values).extracting(String::length).containsExactly(largeValue.length(), largeValue.length());
+        });
+    }
+
+    @Test
+    void purgeErasesValuesOfRestoreSteps() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", "passport number"));
+            sendLastPart(backups, createPart(backups, "key", "new"), epoch);
+            startAgent(backups);
+
+            script.waitForMove(PurgeAndHoldTest.startPurge(script), MoveState.MOVE_STATE_DONE);
+
+            assertThat(script.cluster.listNodes(EU))
+                    .noneMatch(node ->
+                            node.getDevice().disk.containsBytes("passport number".getBytes(StandardCharsets.UTF_8)));
+        });
+    }
+
+    /** A seed of that state would answer the repeat of each write with the wrong outcome. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stateBetweenRestoresHasOnlyTheEarlierOne(boolean followsSnapshot) {
+        BackupScript.run(backups -> {
+            RestoreRecords.Builder part = stopAgentAndCreatePart(backups, "key", "old");
+            long undoneVersion = writeAndGetVersion(backups, "undone");
+            backups.sendRestore(backups.script.customer, part.setExpectedVersion(undoneVersion));
+            if (followsSnapshot) {
+                backups.script.waitForMove(PurgeAndHoldTest.startPurge(backups.script), MoveState.MOVE_STATE_ERASING);
+            }
+            long keptVersion = writeAndGetVersion(backups, "kept");
+            long timeBetween = backups.takeTime(EU);
+            backups.sendRestore(backups.script.customer, part.setExpectedVersion(keptVersion));
+
+            startAgent(backups);
+
+            BackupCustomer state = backups.getAgent(EU)
+                    .readCustomer(
+                            backups.script.customer.digest(),
+                            BackupQuery.newBuilder().setTime(timeBetween).setIncludesSystemRecords(true));
+            assertThat(state.getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_EXACT);
+            List<StoredRecord> histories = state.getRecordsList().stream()
+                    .filter(record -> record.getKey().equals(SystemKeys.RESTORES))
+                    .toList();
+            assertThat(histories).hasSize(1);
+            Slice history = Slice.copyOf(histories.getFirst().getValue());
+            assertThat(UndoneWrites.isUndone(history, undoneVersion)).isTrue();
+            assertThat(UndoneWrites.isUndone(history, keptVersion)).isFalse();
+        });
+    }
+
+    private static long writeAndGetVersion(BackupScript backups, String value) {
+        backups.script.write(EU, "key", value);
+        return getVersion(backups);
+    }
+
+    private static long getVersion(BackupScript backups) {
+        backups.script.runForMillis(500);
+        return backups.transfers.getHeader(backups.script.customer).getVersion();
+    }
+
+    private static RestoreRecords.Builder stopAgentAndCreatePart(BackupScript backups, String key, String value) {
+        backups.waitForRestorePoint(EU);
+        backups.getAgent(EU).stop(false);
+        return createPart(backups, key, value).setRestoredVersion(getVersion(backups));
+    }
+
+    private static RestoreRecords.Builder createPart(BackupScript backups, String key, String value) {
+        return RestoreRecords.newBuilder()
+                .setCustomerId(backups.script.customer.id())
+                .addOperations(backups.script.createPut(key, "").getTransaction().getOperations(0).toBuilder()
+                        .setValue(ByteString.copyFromUtf8(value)));
+    }
+
+    /** Returns the customer's epoch after {@code part}. */
+    private static long sendFirstPart(BackupScript backups, RestoreRecords.Builder part) {
+        return backups.sendRestore(
+                backups.script.customer, part.setHasMore(true).setExpectedVersion(getVersion(backups)));
+    }
+
+    private static void sendLastPart(BackupScript backups, RestoreRecords.Builder part, long previousEpoch) {
+        backups.sendRestore(backups.script.customer, part.setPreviousEpoch(previousEpoch));
+    }
+
+    /** Returns a time that the agent has read. */
+    private static long startAgent(BackupScript backups) {
+        backups.getAgent(EU).start();
+        return backups.waitForRestorePoint(EU);
+    }
+}
