@@ -131,7 +131,9 @@ final class LedgerRollbacks {
                     () -> "the seeds of an unchanged repository have different checksums");
             // A second refusal fails the run.
             environment.addCount("ledger.repeated_seeds", 1);
-            wipeDisks(agent.jurisdiction);
+            if (isSeeded) {
+                wipeDisks(agent.jurisdiction);
+            }
             seedRegions(agent, time, regionMask);
         }
         recoverJurisdiction(agent.jurisdiction, endLoss);
@@ -155,7 +157,7 @@ final class LedgerRollbacks {
         }
     }
 
-    /** Returns false if a seed has failed because the agent has changed an audited state. */
+    /** Returns false if a seed has failed because the agent has changed an audited state. The nodes are then down, with empty disks. */
     private boolean trySeedRegions(SimulatedBackupAgent agent, long time, int regionMask) {
         try {
             seedRegions(agent, time, regionMask);
@@ -164,6 +166,8 @@ final class LedgerRollbacks {
             if (e.getCode() != FailureCode.FAILURE_CODE_CONDITION_FAILED) {
                 throw e;
             }
+            script.runForMillis(START_MILLIS);
+            cluster.listNodes(agent.jurisdiction).forEach(node -> node.replaceDevice(true));
             return false;
         }
     }
