@@ -12,5 +12,23 @@
 
 **Tests.** `ImporterTest.writesRecordsOnlyAfterIdempotencyKeysOfEarlierLine`, `ImportExportIT.exportsImportedIdempotencyKeysBeforeRecords`.
 
-**Still open.** A model that tested this fix repeated a transfer every 50 ms during an import. The payer is served from its creation on, before its keys are stored, and the payee was paid twice in 3 of 4 imports
-with 5,000 keys, and in 1 of 4 with one. A fix must refuse a customer that an import creates until its last key is stored; none was tried. `ImportExportIT.retryBeforeImportOfItsKeyHasNoEffect` shows it.
+## A retry before the keys were stored
+
+**Found by** a model that tested this fix, and repeated a transfer every 50 ms during an import.
+
+**Symptom.** The payee was paid twice in 3 of 4 imports with 5,000 keys, and in 1 of 4 with one.
+
+**Cause.** The payer was served from its creation on, before its keys were stored.
+
+**Fix.** From level 2 on, a creation with `awaits_imported_keys` stores the system record `PENDING_KEYS`. While it is set, a keyed transaction without a stored result is `unavailable`, whichever part
+the customer has. The `ImportKeys` request with the last key clears it. An export marks each earlier line with `more_keys`, and a customer's batches with keys are written in order.
+
+- Only a creation sets the record. So a delayed request of an interrupted run cannot set it again, and the repeated run clears it.
+- It is a record, so it moves with a customer whose home is abroad. It expires when the missing keys would have expired.
+- A quarantine was rejected: role `app` cannot end one, and it refuses that move.
+
+**Cost.** One more record lookup per keyed transaction and per later part of one, not timed. A file with keys in every line is written with one batch per customer at a time.
+
+**Limit.** Backups and exports omit the record, so their copy of a customer whose import is unfinished does not refuse keys.
+
+**Tests.** `ImportExportIT.retryBeforeImportOfItsKeyHasNoEffect`, `TransactionKeyTest.refusesKeyedTransfersOfCreatedCustomerUntilLastImportedKey` and `ImporterTest.declaresKeysCompleteOnlyAfterAllOtherBatchesWithKeys`.

@@ -222,6 +222,10 @@ public final class BlockingClient {
         return awaitResult(() -> client.readExportPage(customerId, scan, options));
     }
 
+    Placement createCustomer(String customerId, String home, RequestOptions options, boolean awaitsImportedKeys) {
+        return awaitResult(() -> client.createCustomer(customerId, home, options, awaitsImportedKeys));
+    }
+
     void importKeys(String customerId, ImportKeys command) {
         awaitResult(() -> client.importKeys(customerId, command));
     }

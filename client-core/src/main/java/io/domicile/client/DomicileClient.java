@@ -130,6 +130,11 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     public CompletableFuture<Placement> createCustomer(String customerId, String home, RequestOptions options) {
+        return createCustomer(customerId, home, options, /* awaitsImportedKeys= */ false);
+    }
+
+    CompletableFuture<Placement> createCustomer(
+            String customerId, String home, RequestOptions options, boolean awaitsImportedKeys) {
         return sender.sendRequest(
                 () -> {
                     // The core refuses another issuer as wrong_jurisdiction, which says more than an invalid home.
@@ -138,7 +143,9 @@ public final class DomicileClient implements AutoCloseable {
                             .setCustomerId(customerId)
                             .setHome(isIssuer ? getLocalRegionIndex(home) : 0);
                     return encoder.encodeCommand(
-                            customerId, Request.newBuilder().setCreateCustomer(creation), options);
+                            customerId,
+                            Request.newBuilder().setCreateCustomer(creation).setAwaitsImportedKeys(awaitsImportedKeys),
+                            options);
                 },
                 decoder::decodePlacement);
     }

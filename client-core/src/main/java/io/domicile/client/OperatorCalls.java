@@ -53,6 +53,12 @@ public final class OperatorCalls {
         return client.transactOnCatalog(transaction);
     }
 
+    /** With {@code awaitsImportedKeys}, the customer refuses keyed transactions until an {@link #importKeys} with {@code is_last}. Role app suffices. */
+    public static Placement createCustomer(
+            BlockingClient client, String customerId, String home, RequestOptions options, boolean awaitsImportedKeys) {
+        return client.createCustomer(customerId, home, options, awaitsImportedKeys);
+    }
+
     /** Makes each idempotency key of {@code command} that the customer lacks answer with {@code outcome_unknown}. Role app suffices. */
     public static void importKeys(BlockingClient client, String customerId, ImportKeys command) {
         client.importKeys(customerId, command);

@@ -14,6 +14,7 @@ import io.domicile.client.ScanQuery;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ImportKeys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +71,10 @@ class BatchWriter {
                 throw e;
             }
             // Another batch of the customer may have created it meanwhile, so the write is repeated in any case.
-            foreignCreator.createIfMissing(customerId, resolveHome(home, client.getTopology()));
+            foreignCreator.createIfMissing(
+                    customerId,
+                    resolveHome(home, client.getTopology()),
+                    batch.awaitsKeys() && RecordLine.supportsIdempotencyKeys(client));
             Retries.sendRequest(write);
         }
     }
@@ -101,13 +105,12 @@ class BatchWriter {
     private static Batch createAndWrite(DomicileClient client, Batch batch, String home) {
         String customerId = batch.target().customerId();
         boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
-                && createCustomer(client.asBlocking(), customerId, home);
+                && createCustomer(client.asBlocking(), batch, home);
         // A move refuses the pin but not the records, and a rejected line must write no record.
         if (batch.target().pinned()) {
             client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
         }
-        importKeys(client.asBlocking(), batch, /* isSingleCustomer= */ false);
-        importKeys(client.asBlocking(), batch, /* isSingleCustomer= */ true);
+        importKeys(client.asBlocking(), batch);
         if (!batch.operations().isEmpty()) {
             ConditionalPuts.writeRecords(
                     (operations, options) -> client.asBlocking().transact(customerId, operations, options),
@@ -121,25 +124,35 @@ class BatchWriter {
         return batch;
     }
 
-    private static void importKeys(BlockingClient client, Batch batch, boolean isSingleCustomer) {
+    private static void importKeys(BlockingClient client, Batch batch) {
+        List<ImportKeys.Builder> commands = new ArrayList<>();
+        addKeyCommands(batch, /* isSingleCustomer= */ false, commands);
+        addKeyCommands(batch, /* isSingleCustomer= */ true, commands);
+        if (!commands.isEmpty()) {
+            commands.getLast().setIsLast(!batch.hasMoreKeys());
+        }
+        commands.forEach(
+                command -> OperatorCalls.importKeys(client, batch.target().customerId(), command.build()));
+    }
+
+    private static void addKeyCommands(Batch batch, boolean isSingleCustomer, List<ImportKeys.Builder> commands) {
         List<String> keys = batch.idempotencyKeys().stream()
                 .filter(key -> key.isSingleCustomer() == isSingleCustomer)
                 .map(ImportWindow.IdempotencyKey::text)
                 .toList();
         for (int offset = 0; offset < keys.size(); offset += Limits.MAX_IMPORTED_KEYS) {
-            ImportKeys command = ImportKeys.newBuilder()
+            commands.add(ImportKeys.newBuilder()
                     .addAllIdempotencyKeys(
                             keys.subList(offset, Math.min(keys.size(), offset + Limits.MAX_IMPORTED_KEYS)))
-                    .setIsSingleCustomer(isSingleCustomer)
-                    .build();
-            OperatorCalls.importKeys(client, batch.target().customerId(), command);
+                    .setIsSingleCustomer(isSingleCustomer));
         }
     }
 
     /** Returns false if the id is already in use. */
-    private static boolean createCustomer(BlockingClient client, String customerId, String home) {
+    private static boolean createCustomer(BlockingClient client, Batch batch, String home) {
         try {
-            client.createCustomer(customerId, home);
+            OperatorCalls.createCustomer(
+                    client, batch.target().customerId(), home, RequestOptions.DEFAULT, batch.awaitsKeys());
             return true;
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.CUSTOMER_EXISTS) {

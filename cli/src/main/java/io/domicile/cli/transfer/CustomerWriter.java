@@ -62,13 +62,13 @@ final class CustomerWriter {
      * @param records is visited twice, because the system records are its last
      */
     void writeCustomer(RecordSource records) throws IOException {
-        if (home.pinned()) {
-            writeLine(RecordLine.createKeylessLine(customerId, home.region(), true));
-        }
         records.visitRecords(this::addIdempotencyKey);
+        if (home.pinned()) {
+            writeJson(RecordLine.createKeylessLine(customerId, home.region(), true, pendingKeyBytes > 0));
+        }
         records.visitRecords(this::writeRecord);
         if (byteCount == 0 || pendingKeyBytes > 0) {
-            writeKeylessLine();
+            writeKeylessLine(/* hasMoreKeys= */ false);
         }
     }
 
@@ -91,6 +91,7 @@ final class CustomerWriter {
                 null,
                 null,
                 null,
+                null,
                 null));
         recordCount++;
     }
@@ -108,25 +109,29 @@ final class CustomerWriter {
         String key = ResultKeys.findIdempotencyKey(systemKey);
         if (key != null && StoredResults.isExported(result)) {
             if (pendingKeyBytes + systemKey.size() > MAX_KEY_BYTES_PER_LINE) {
-                writeKeylessLine();
+                writeKeylessLine(/* hasMoreKeys= */ true);
             }
             (StoredResults.isSingleCustomer(result) ? pendingSingleCustomerKeys : pendingKeys).add(key);
             pendingKeyBytes += systemKey.size();
         }
     }
 
-    private void writeKeylessLine() throws IOException {
-        writeLine(RecordLine.createKeylessLine(customerId, home.region(), null));
+    private void writeKeylessLine(boolean hasMoreKeys) throws IOException {
+        writeLine(RecordLine.createKeylessLine(customerId, home.region(), null, hasMoreKeys));
     }
 
     private void writeLine(RecordLine line) throws IOException {
-        byte[] json = StrictJson.encode(
+        writeJson(
                 pendingKeyBytes == 0
                         ? line
                         : line.copyWithIdempotencyKeys(pendingKeys, pendingSingleCustomerKeys, digest));
         pendingSingleCustomerKeys.clear();
         pendingKeys.clear();
         pendingKeyBytes = 0;
+    }
+
+    private void writeJson(RecordLine line) throws IOException {
+        byte[] json = StrictJson.encode(line);
         output.write(json);
         output.write('\n');
         byteCount += json.length + 1;

@@ -8,6 +8,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Move;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.PlacementOptions;
 import io.domicile.client.RequestOptions;
 import java.time.Duration;
@@ -35,8 +36,12 @@ final class ForeignCreator implements AutoCloseable {
         this.connector = connector;
     }
 
-    /** Returns once the customer has moved to {@code home}, or at once if another client has used its id. */
-    void createIfMissing(String customerId, String home) {
+    /**
+     * Returns once the customer has moved to {@code home}, or at once if another client has used its id.
+     *
+     * @param awaitsKeys as in {@link OperatorCalls#createCustomer}
+     */
+    void createIfMissing(String customerId, String home, boolean awaitsKeys) {
         DomicileClient issuer = getIssuerClient(customerId, home);
         BlockingClient client = issuer.asBlocking();
         movePermits.acquireUninterruptibly();
@@ -44,8 +49,12 @@ final class ForeignCreator implements AutoCloseable {
             if (residesAbroad(issuer, customerId)) {
                 return;
             }
-            Retries.sendRequest(() -> client.createCustomer(
-                    customerId, issuer.getRegion(), RequestOptions.withIdempotencyKey("import/create/" + home)));
+            Retries.sendRequest(() -> OperatorCalls.createCustomer(
+                    client,
+                    customerId,
+                    issuer.getRegion(),
+                    RequestOptions.withIdempotencyKey("import/create/" + home),
+                    awaitsKeys));
             Move move = Retries.sendRequest(() ->
                     client.startMove(customerId, home, PlacementOptions.withIdempotencyKey("import/move/" + home)));
             if (!Polling.waitUntil(Retries.REQUEST_TIMEOUT, POLL_INTERVAL, () -> hasEnded(client, move.moveId()))) {

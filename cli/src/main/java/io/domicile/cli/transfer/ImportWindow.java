@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive input lines, parsed and grouped into transactions. Among a customer's consecutive batches with one
- * {@link Target}, a key occurs once, with the value of its last line, so those may be written in any order. The next
+ * {@link Target}, a key occurs once, with the value of its last line, so those without idempotency keys may be written in any order. The next
  * target's batches must follow them, because each target is accepted or rejected by itself.
  *
  * @param lineCount the input position after the window
@@ -65,6 +66,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param versions of the records with this target in the window; a line without one counts as 0
      * @param idempotencyKeys those of {@code lineNumbers}, which precede the transaction
      * @param digests field {@code digest} of the lines with this target in the window
+     * @param hasMoreKeys a later batch has idempotency keys of the customer
      */
     record Batch(
             Target target,
@@ -74,7 +76,18 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             Map<String, List<Long>> lineNumbersByKey,
             LongSummaryStatistics versions,
             List<IdempotencyKey> idempotencyKeys,
-            Set<String> digests) {
+            Set<String> digests,
+            boolean hasMoreKeys) {
+        /** Returns whether a customer that this batch creates lacks idempotency keys of the input. */
+        boolean awaitsKeys() {
+            return hasMoreKeys || !idempotencyKeys.isEmpty();
+        }
+
+        private Batch copyWithMoreKeys() {
+            return new Batch(
+                    target, keys, operations, lineNumbers, lineNumbersByKey, versions, idempotencyKeys, digests, true);
+        }
+
         /** Returns an empty batch of the same target and window. */
         private Batch createSuccessor() {
             return new Batch(
@@ -85,7 +98,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                     lineNumbersByKey,
                     versions,
                     new ArrayList<>(),
-                    digests);
+                    digests,
+                    hasMoreKeys);
         }
 
         long countBytes() {
@@ -104,6 +118,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             int byteCount,
             long version,
             List<IdempotencyKey> idempotencyKeys,
+            boolean hasMoreKeys,
             @Nullable String digest)
             implements ParsedLine {}
 
@@ -137,7 +152,21 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
         List<Batch> batches = new ArrayList<>();
         groups.forEach(group -> addBatches(group.getFirst().target(), group, batches));
+        markBatchesBeforeKeys(batches);
         return new ImportWindow(batches, rejections, input.getLineCount(), input.getChecksum());
+    }
+
+    /** A file that no export has written can have keys in any line, without field {@code more_keys}. */
+    private static void markBatchesBeforeKeys(List<Batch> batches) {
+        Set<String> customersWithLaterKeys = new HashSet<>();
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            Batch batch = batches.get(index);
+            if (customersWithLaterKeys.contains(batch.target().customerId())) {
+                batches.set(index, batch.copyWithMoreKeys());
+            } else if (!batch.idempotencyKeys().isEmpty()) {
+                customersWithLaterKeys.add(batch.target().customerId());
+            }
+        }
     }
 
     boolean isEmpty() {
@@ -182,10 +211,11 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         Target target = new Target(
                 fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()), !idempotencyKeys.isEmpty());
         requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
+        boolean hasMoreKeys = Boolean.TRUE.equals(fields.moreKeys());
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
-            return new Entry(target, line.number(), null, null, 0, 0, idempotencyKeys, fields.digest());
+            return new Entry(target, line.number(), null, null, 0, 0, idempotencyKeys, hasMoreKeys, fields.digest());
         }
         // One bad operation would fail the other lines of its transaction, so the limits are checked here.
         requireArgument(!key.isEmpty(), "field 'key' is empty");
@@ -202,6 +232,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 value.size(),
                 Objects.requireNonNullElse(fields.version(), 0L),
                 idempotencyKeys,
+                hasMoreKeys,
                 fields.digest());
     }
 
@@ -287,7 +318,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 lineNumbersByKey,
                 versions,
                 new ArrayList<>(),
-                digests);
+                digests,
+                entries.getLast().hasMoreKeys());
         batches.add(batch);
         long byteCount = 0;
         // By the number of the overriding line. Its batch reports the overridden ones too.

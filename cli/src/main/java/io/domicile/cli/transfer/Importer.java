@@ -87,7 +87,10 @@ final class Importer {
             writer.selectJurisdiction(batch);
             String customerId = batch.target().customerId();
             Dependency dependency = dependenciesByCustomer.get(customerId);
-            if (dependency == null || !dependency.target().equals(batch.target())) {
+            // The batch with the last idempotency key declares that all are stored.
+            if (dependency == null
+                    || !dependency.target().equals(batch.target())
+                    || batch.target().hasIdempotencyKeys()) {
                 dependency = new Dependency(
                         batch.target(),
                         pending.writesByCustomer().getOrDefault(customerId, getEarlierWrites(customerId)));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinned if true, the customer is pinned to {@code home}
  * @param idempotencyKeys keys that the customer has used, whichever records they have written
  * @param singleCustomerKeys further such keys, of which none is that of a transaction across customers
+ * @param moreKeys if true, a later line has idempotency keys of the customer
  * @param digest written with the keys; it tells a restore whether the versions are those of its customer and cluster
  */
 @RefusesNull(
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
             "pinned",
             "idempotency_keys",
             "single_customer_keys",
+            "more_keys",
             "digest",
             "_id"
         })
@@ -44,6 +46,7 @@ record RecordLine(
         @Nullable Boolean pinned,
         @Nullable List<String> idempotencyKeys,
         @Nullable List<String> singleCustomerKeys,
+        @Nullable Boolean moreKeys,
         @Nullable String digest) {
     /** Returns whether all nodes of the jurisdiction of {@code client} store the idempotency keys of a line, with no rollback to follow. */
     static boolean supportsIdempotencyKeys(DomicileClient client) {
@@ -57,8 +60,9 @@ record RecordLine(
     }
 
     /** Returns a line without a record. */
-    static RecordLine createKeylessLine(String customer, String home, @Nullable Boolean pinned) {
-        return new RecordLine(customer, home, null, null, null, null, null, pinned, null, null, null);
+    static RecordLine createKeylessLine(String customer, String home, @Nullable Boolean pinned, boolean hasMoreKeys) {
+        return new RecordLine(
+                customer, home, null, null, null, null, null, pinned, null, null, hasMoreKeys ? true : null, null);
     }
 
     RecordLine copyWithIdempotencyKeys(List<String> keys, List<String> singleKeys, @Nullable Digest customerDigest) {
@@ -73,6 +77,7 @@ record RecordLine(
                 pinned,
                 keys.isEmpty() ? null : keys,
                 singleKeys.isEmpty() ? null : singleKeys,
+                moreKeys,
                 customerDigest == null ? null : customerDigest.toString());
     }
 

@@ -10,6 +10,7 @@ import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import java.io.ByteArrayInputStream;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -104,6 +106,23 @@ class ImporterTest {
 
         assertThat(summary.recordCount()).isEqualTo(1_001);
         assertThat(earlyBatchCount.get()).isZero();
+    }
+
+    @Test
+    void declaresKeysCompleteOnlyAfterAllOtherBatchesWithKeys() throws IOException {
+        List<Boolean> moreKeysFlags = new CopyOnWriteArrayList<>();
+        String linesWithKeys = IntStream.range(0, 2 * Limits.MAX_OPERATIONS)
+                .mapToObj(index -> LINE_WITH_KEYS.replace(": \"key", ": \"key" + index))
+                .collect(Collectors.joining());
+
+        runImport(LINE + linesWithKeys, batch -> {
+            if (batch.hasMoreKeys()) {
+                Polling.sleep(Duration.ofMillis(100));
+            }
+            moreKeysFlags.add(batch.hasMoreKeys());
+        });
+
+        assertThat(moreKeysFlags).containsExactly(true, true, false);
     }
 
     @Test

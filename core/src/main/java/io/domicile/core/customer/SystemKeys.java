@@ -25,6 +25,9 @@ public final class SystemKeys {
     /** No stored result has a lower key. */
     public static final ByteString FIRST_RESULT = ByteString.copyFrom(new byte[] {PREFIX, 'i'});
 
+    /** The value is empty once the import that has created the customer has stored all idempotency keys. */
+    public static final ByteString PENDING_KEYS = ByteString.copyFrom(new byte[] {PREFIX, 'j'});
+
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
     public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
 

@@ -74,6 +74,7 @@ final class Deduplicator {
     private final CRC32C checksum = new CRC32C();
     private final ResultKeys keys = new ResultKeys();
     private final Slice restoresKey = Slice.copyOf(SystemKeys.RESTORES);
+    private final Slice pendingKeysKey = Slice.copyOf(SystemKeys.PENDING_KEYS);
     private final RecordView record = new RecordView();
     private final ProtoWriter resultWriter = new ProtoWriter();
 
@@ -177,6 +178,7 @@ final class Deduplicator {
             if (usesKey(request) && readKeyedResult(reader, request.getIdempotencyKey(), false)) {
                 reader.readRecord(restoresKey, record);
             }
+            checkPendingKeys(reader, request);
             if (request.hasPart()) {
                 KeyMarkers.findMismatch(reader, request);
                 lookUpFirstKey(reader, request);
@@ -184,6 +186,17 @@ final class Deduplicator {
         } finally {
             clear();
         }
+    }
+
+    /** Refuses a keyed transaction without a stored result while an import may still store its key, or returns null. */
+    Response.@Nullable Builder checkPendingKeys(RecordReader reader, RequestView request) {
+        return request.hasTransaction()
+                        && (usesKey(request) || request.getPart().hasKeyLookup())
+                        && reader.readRecord(pendingKeysKey, record)
+                        && !record.getValue().isEmpty()
+                ? Failures.createUnavailable(
+                        "an import has not stored all idempotency keys of the customer; if it was interrupted, an operator must repeat it")
+                : null;
     }
 
     /** Returns the failure of a part's {@link KeyLookup}, or null if the customer has not run the transaction as its first part. */

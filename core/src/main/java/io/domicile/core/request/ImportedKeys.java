@@ -2,6 +2,7 @@ package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
@@ -24,7 +25,27 @@ final class ImportedKeys {
                     .toByteString())
             .build();
 
+    private static final ByteString PENDING_VALUE = ByteString.copyFrom(new byte[] {1});
+
     private ImportedKeys() {}
+
+    /** Adds the mark of pending keys to the {@code change} of a creation. It expires when those keys would. */
+    static void markPending(long retentionMillis, Change.Builder change) {
+        change.addMutations(StoredRecord.newBuilder()
+                .setKey(SystemKeys.PENDING_KEYS)
+                .setValue(PENDING_VALUE)
+                .setVersion(change.getHeader().getVersion() + 1)
+                .setExpiresAtMillis(change.getHeader().getWatermarkMillis() + retentionMillis));
+    }
+
+    /** Makes {@code change} clear the mark of {@link #markPending}, if {@code customer} has it. */
+    static void clearPending(OwnedCustomer customer, Change.Builder change) {
+        StoredRecord mark = customer.getLatestRecord(SystemKeys.PENDING_KEYS);
+        if (mark != null && !mark.getValue().isEmpty()) {
+            change.addMutations(
+                    mark.toBuilder().clearValue().setVersion(change.getHeader().getVersion() + 1));
+        }
+    }
 
     /** Adds a result to {@code change} for each of {@code keys} whose record {@code reader} does not find. */
     static void addResults(

@@ -204,6 +204,7 @@ final class WriteExecutor {
             return;
         }
         refusal = refusal != null ? refusal : deduplicator.checkDelay(customer, request);
+        refusal = refusal != null ? refusal : deduplicator.checkPendingKeys(customer::readLatestRecord, request);
         if (refusal != null) {
             addLeaderState(customer, customer.getPlacement(), response);
             response.writeFields(refusal.build());
@@ -374,7 +375,7 @@ final class WriteExecutor {
         Request command = request.toMessage();
         Change.Builder change = customer.createChange();
         Response.Builder answer = switch (command.getCommandCase()) {
-            case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
+            case CREATE_CUSTOMER -> createCustomer(customer, command, change);
             case RELEASE_CUSTOMER -> QuarantineCommands.releaseCustomer(placements, customer.getPlacement(), change);
             case PREPARE_RESTORE ->
                 QuarantineCommands.prepareRestore(
@@ -421,6 +422,14 @@ final class WriteExecutor {
         proposeEncodedChange(customer, request, placement, response, responder);
     }
 
+    private Response.Builder createCustomer(OwnedCustomer customer, Request command, Change.Builder change) {
+        Response.Builder answer = placements.create(customer, command.getCreateCustomer(), change);
+        if (command.getAwaitsImportedKeys() && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            ImportedKeys.markPending(deduplicator.computeKeyRetentionMillis(), change);
+        }
+        return answer;
+    }
+
     private Response.Builder importKeys(OwnedCustomer customer, ImportKeys command, Change.Builder change) {
         if (!localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
             return Failures.create(
@@ -434,6 +443,9 @@ final class WriteExecutor {
                 change.getHeader().getVersion() + 1,
                 deduplicator.computeKeyRetentionMillis(),
                 change);
+        if (command.getIsLast()) {
+            ImportedKeys.clearPending(customer, change);
+        }
         return placements.describe(customer.getPlacement());
     }
 

@@ -2,7 +2,6 @@ package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.domicile.client.BlockingClient;
@@ -11,7 +10,6 @@ import io.domicile.client.Operation;
 import io.domicile.client.Part;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -37,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code import} and {@code export} against a cluster. */
 class ImportExportIT {
@@ -109,38 +107,42 @@ class ImportExportIT {
     }
 
     /** The first line of the export stands for the part of an import that has run when the retry arrives. */
-    @Test
-    @ExpectedToFail(
-            value = "An import serves a customer before it has stored its keys",
-            withExceptions = KnownBugException.class)
-    void retryBeforeImportOfItsKeyHasNoEffect() throws IOException {
-        List<String> keys = IntStream.range(0, 2_500)
+    @ParameterizedTest
+    @CsvSource({"us:early, us-1, false, 2500", "us:early-pinned, us-1, true, 1", "eu:early-foreign, us-1, false, 2500"})
+    void retryBeforeImportOfItsKeyHasNoEffect(String customerId, String home, boolean isPinned, int keyCount)
+            throws IOException {
+        String sourceId = "us:source-of-" + customerId.substring(3);
+        List<String> keys = IntStream.range(0, keyCount)
                 .mapToObj(index -> "%0250d".formatted(index))
                 .toList();
         Path file = Files.write(
                 directory.resolve("input.jsonl"),
                 keys.stream()
-                        .map("{\"customer\": \"us:early-source\", \"idempotency_keys\": [\"%s\"]}"::formatted)
+                        .map(key ->
+                                "{\"customer\": \"%s\", \"home\": \"%s\", \"pinned\": %s, \"idempotency_keys\": [\"%s\"]}"
+                                        .formatted(sourceId, home, isPinned, key))
                         .toList());
         CLUSTER.runCommand("import", file.toString()).requireSuccess();
-        String firstLine = CLUSTER.runCommand("export", "us:early-source")
-                .requireSuccess()
-                .stdout()
-                .lines()
-                .findFirst()
-                .orElseThrow();
-        assertThat(firstLine).contains(keys.getFirst()).doesNotContain(keys.getLast());
-        Files.writeString(file, firstLine.replace("us:early-source", "us:early-copy"));
-        CLUSTER.runCommand("import", file.toString());
+        String exported =
+                CLUSTER.runCommand("export", sourceId).requireSuccess().stdout().replace(sourceId, customerId);
+        String firstLine = exported.lines().findFirst().orElseThrow();
+        assertThat(firstLine).doesNotContain(keys.getLast());
+        Files.writeString(file, firstLine);
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
 
         try (DomicileClient client = CLUSTER.openClient("us-1")) {
-            Throwable error = catchThrowable(() -> client.asBlocking()
-                    .transact(
-                            "us:early-copy",
-                            List.of(Operation.add("balance", 1)),
-                            RequestOptions.withIdempotencyKey(keys.getLast())));
+            Consumer<String> sendAdd = key -> client.asBlocking()
+                    .transact(customerId, List.of(Operation.add("balance", 1)), RequestOptions.withIdempotencyKey(key));
+            assertThatThrownBy(() -> sendAdd.accept(keys.getLast()))
+                    .hasMessageContaining("an import has not stored all idempotency keys");
 
-            KnownBugException.throwIf(error == null, "the retry has taken effect again");
+            Files.writeString(file, exported);
+            CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+            assertThatThrownBy(() -> sendAdd.accept(keys.getLast())).hasMessageContaining("before an export");
+            sendAdd.accept("new");
+            assertThat(client.asBlocking().get(customerId, "balance").value().parseLong())
+                    .isOne();
         }
     }
 

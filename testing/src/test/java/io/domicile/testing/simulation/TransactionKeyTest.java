@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -397,6 +398,36 @@ class TransactionKeyTest {
     }
 
     @Test
+    void refusesKeyedTransfersOfCreatedCustomerUntilLastImportedKey() {
+        TransferScript.runWithoutPayee(ShardSettings.DEFAULT, transfers -> {
+            FaultScript script = transfers.script;
+            script.call(
+                    EU,
+                    script.createCustomer(0).toBuilder()
+                            .setAwaitsImportedKeys(true)
+                            .build());
+            importKey(transfers, transfers.payee, "earlier");
+            List<Request.Builder> parts = List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10));
+
+            assertThat(List.of(parts, parts.reversed()))
+                    .allSatisfy(order -> assertThat(
+                                    transfers.transact("pay-1", order).failure())
+                            .extracting(Failure::getCode)
+                            .isEqualTo(FailureCode.FAILURE_CODE_UNAVAILABLE));
+            assertThat(transfers.pay(10, "").failure()).isNull();
+
+            importKeys(
+                    transfers,
+                    transfers.payee,
+                    ImportKeys.newBuilder().addIdempotencyKeys("pay-1").setIsLast(true));
+
+            assertMismatch(transfers.pay(10, "pay-1"));
+            assertThat(transfers.pay(10, "pay-2").failure()).isNull();
+            transfers.assertPaid(20);
+        });
+    }
+
+    @Test
     void repeatOfImportedKeyEndsWithoutTimeoutAlsoAfterPurge() {
         TransferScript.run(transfers -> {
             importKey(transfers, transfers.payee, "pay-1");
@@ -449,9 +480,11 @@ class TransactionKeyTest {
     }
 
     private static void importKey(TransferScript transfers, Customer customer, String key) {
-        Request request = customer.createRequest()
-                .setImportKeys(ImportKeys.newBuilder().addIdempotencyKeys(key))
-                .build();
+        importKeys(transfers, customer, ImportKeys.newBuilder().addIdempotencyKeys(key));
+    }
+
+    private static void importKeys(TransferScript transfers, Customer customer, ImportKeys.Builder command) {
+        Request request = customer.createRequest().setImportKeys(command).build();
         assertThat(transfers.await(transfers.script.startUnrecordedCall(request)))
                 .matches(Response::hasPlacement);
     }
