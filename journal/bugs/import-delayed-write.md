@@ -15,13 +15,22 @@ has a concurrent writer, so its line is rejected and the rest of its batch is wr
 - A resumed run waited 35 s. A model that tested this showed the same overwrite without `--checkpoint`, where nothing tells of the earlier run. The wait is removed.
 - Idempotency keys derived from the checkpoint were not built: they depend on batch boundaries, which change when the operator corrects a line, and if the key of an earlier batch expires before that of a later one, the earlier line wins.
 
-**Limit.** A model that tested the fix deleted the record after the second run. The condition "absent" then held again, and the delayed
-request created it. That is the documented effect of any write whose outcome is unknown. A deleted record has no version, so no
-condition can prevent it. A condition on the customer's version would fail at every concurrent batch or write. One on the key's deletion marker is not exact, because a
-replica drops its markers by itself and a copy has none. An exact one needs the version of the last deletion in every header, which was not built.
-`ConditionalPutsIT.delayedRequestOfInterruptedRunRevivesNoDeletedRecord` is expected to fail.
-
 **Test.** `ConditionalPutsIT.delayedRequestOfInterruptedRunOverwritesNothing`.
 
 **Cost.** A batch that overwrites a record is sent twice, with a read between. If the stored values are over twice as large as
 the new ones, that read takes one request per key. New records need no further request.
+
+## The delayed request created a deleted record again
+
+**Found by** a model that tested this fix, and deleted the record after the second run.
+
+**Cause.** The condition "absent" then held again. A deleted record has no version, so no condition on it can prevent that.
+
+**Fix.** Each run has a random id, which its writes carry. From level 2 on, the customer keeps the last one in the expiring system record `IMPORT_RUN`. A write that names neither that id as its own nor as the one
+that it replaces fails, and learns it. A live run repeats the write, and an interrupted one cannot. No clock is compared.
+
+**Rejected.** A condition on the customer's version would fail at every concurrent batch. One on the key's deletion marker is not exact, because a replica drops its markers by itself.
+
+**Cost.** One lookup per batch, and one record of 8 bytes per imported customer for the retention of a request id. A run that follows another within that time sends a customer's first batches twice. None of this was timed.
+
+**Tests.** `ConditionalPutsIT.delayedRequestOfInterruptedRunRevivesNoDeletedRecord` and `alternatingRunsBothWrite`.

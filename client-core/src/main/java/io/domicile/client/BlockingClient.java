@@ -226,6 +226,11 @@ public final class BlockingClient {
         return awaitResult(() -> client.createCustomer(customerId, home, options, awaitsImportedKeys));
     }
 
+    TransactionResult transactInImport(
+            String customerId, List<Operation> operations, RequestOptions options, long runId, long replacedRunId) {
+        return awaitResult(() -> client.transactInImport(customerId, operations, options, runId, replacedRunId));
+    }
+
     void importKeys(String customerId, ImportKeys command) {
         awaitResult(() -> client.importKeys(customerId, command));
     }

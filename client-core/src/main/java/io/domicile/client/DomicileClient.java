@@ -585,6 +585,15 @@ public final class DomicileClient implements AutoCloseable {
                 (response, trace) -> response.toMessage().getTransaction());
     }
 
+    CompletableFuture<TransactionResult> transactInImport(
+            String customerId, List<Operation> operations, RequestOptions options, long runId, long replacedRunId) {
+        return sender.createFuture(transactionDecoder, listener -> {
+            ListenerCall call = ListenerCall.acquireCall();
+            encoder.encodeTransaction(customerId, operations, options, runId, replacedRunId, call);
+            sender.sendCall(call, listener);
+        });
+    }
+
     CompletableFuture<Placement> importKeys(String customerId, ImportKeys command) {
         return sender.sendRequest(
                 () -> encoder.encodeCommand(

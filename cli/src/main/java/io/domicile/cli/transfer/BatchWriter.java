@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 class BatchWriter {
     private final Router router;
     private final ForeignCreator foreignCreator;
+    private final ImportRun run = new ImportRun();
 
     /** Locating a region merges the clients' maps, which costs more than a small batch. */
     private final Map<String, Topology.Location> locationsByHome = new ConcurrentHashMap<>();
@@ -102,7 +103,7 @@ class BatchWriter {
     }
 
     /** Most imported customers are new, so it tries the creation first. */
-    private static Batch createAndWrite(DomicileClient client, Batch batch, String home) {
+    private Batch createAndWrite(DomicileClient client, Batch batch, String home) {
         String customerId = batch.target().customerId();
         boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
                 && createCustomer(client.asBlocking(), batch, home);
@@ -113,9 +114,7 @@ class BatchWriter {
         importKeys(client.asBlocking(), batch);
         if (!batch.operations().isEmpty()) {
             ConditionalPuts.writeRecords(
-                    (operations, options) -> client.asBlocking().transact(customerId, operations, options),
-                    batch.keys(),
-                    batch.operations());
+                    run.createSender(client.asBlocking(), customerId), batch.keys(), batch.operations());
         } else if (!created) {
             // The cheapest request that fails unless the customer resides in the client's jurisdiction.
             client.asBlocking()

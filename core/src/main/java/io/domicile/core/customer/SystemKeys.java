@@ -37,6 +37,9 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
+    /** The value is the last {@code Request.import_run_id}, in big-endian order. */
+    public static final ByteString IMPORT_RUN = ByteString.copyFrom(new byte[] {PREFIX, 'n'});
+
     /** The value has the encoded mutations of a prepared part. Their expiry times are relative. */
     public static final ByteString INTENT = ByteString.copyFrom(new byte[] {PREFIX, 't'});
 

@@ -179,6 +179,7 @@ final class Deduplicator {
                 reader.readRecord(restoresKey, record);
             }
             checkPendingKeys(reader, request);
+            ImportRuns.readLastRunId(reader, request);
             if (request.hasPart()) {
                 KeyMarkers.findMismatch(reader, request);
                 lookUpFirstKey(reader, request);

@@ -263,8 +263,11 @@ final class WriteExecutor {
     private void executeTransaction(
             OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
         header.setVersion(header.getVersion() + 1);
-        Failure failure =
-                evaluator.evaluate(customer, request, customer::readLatestRecord, header.getVersion(), response);
+        long lastRunId = ImportRuns.readLastRunId(customer::readLatestRecord, request);
+        Failure failure = ImportRuns.findFailure(request, lastRunId);
+        failure = failure != null
+                ? failure
+                : evaluator.evaluate(customer, request, customer::readLatestRecord, header.getVersion(), response);
         if (failure != null) {
             reportFailure(customer, request, failure, response, responder);
             return;
@@ -276,6 +279,9 @@ final class WriteExecutor {
         encodeHeaderAndResult(customer, request, null, response);
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
+        }
+        if (request.getImportRunId() != lastRunId && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            ImportRuns.writeRunId(request.getImportRunId(), header, changeWriter);
         }
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }

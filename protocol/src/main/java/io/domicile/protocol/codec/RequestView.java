@@ -90,6 +90,8 @@ public final class RequestView {
     private long deadlineMillis;
     private int maxReadBytes;
     private boolean limitsReplay;
+    private long importRunId;
+    private long replacedImportRunId;
     private long remainingMillis = Long.MAX_VALUE;
     private boolean isAwaitingExpiry;
     private @Nullable Request message;
@@ -160,6 +162,8 @@ public final class RequestView {
         deadlineMillis = 0;
         maxReadBytes = 0;
         limitsReplay = false;
+        importRunId = 0;
+        replacedImportRunId = 0;
         remainingMillis = Long.MAX_VALUE;
         isAwaitingExpiry = false;
         message = null;
@@ -261,6 +265,14 @@ public final class RequestView {
 
     public boolean getLimitsReplay() {
         return limitsReplay;
+    }
+
+    public long getImportRunId() {
+        return importRunId;
+    }
+
+    public long getReplacedImportRunId() {
+        return replacedImportRunId;
     }
 
     public long getDeadlineMillis() {
@@ -443,6 +455,9 @@ public final class RequestView {
                 case (Request.DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> deadlineMillis = reader.readVarint();
                 case (Request.MAX_READ_BYTES_FIELD_NUMBER << 3) | VARINT -> maxReadBytes = (int) reader.readVarint();
                 case (Request.LIMITS_REPLAY_FIELD_NUMBER << 3) | VARINT -> limitsReplay = reader.readBool();
+                case (Request.IMPORT_RUN_ID_FIELD_NUMBER << 3) | FIXED64 -> importRunId = reader.readFixed64();
+                case (Request.REPLACED_IMPORT_RUN_ID_FIELD_NUMBER << 3) | FIXED64 ->
+                    replacedImportRunId = reader.readFixed64();
                 case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart(tag);
                 case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());

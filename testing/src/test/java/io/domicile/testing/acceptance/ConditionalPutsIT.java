@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.domicile.cli.transfer.ConditionalPuts;
 import io.domicile.cli.transfer.ConditionalPuts.TransactionSender;
+import io.domicile.cli.transfer.ImportRun;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
@@ -14,18 +15,17 @@ import io.domicile.client.Operation;
 import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
 import io.domicile.protocol.Limits;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reorders the requests with which {@code import} and {@code customer restore} write records. */
 class ConditionalPutsIT {
@@ -71,24 +71,40 @@ class ConditionalPutsIT {
         assertThat(error).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A deleted record meets the condition 'absent' again",
-            withExceptions = KnownBugException.class)
-    void delayedRequestOfInterruptedRunRevivesNoDeletedRecord() {
-        List<Runnable> delayedRequests = new ArrayList<>();
-        TransactionSender delayingSender = (operations, options) -> {
-            delayedRequests.add(() -> sendTransaction(operations, options));
-            throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
-        };
-        assertThatThrownBy(() -> writeValue(delayingSender, "old", List.of("key")))
-                .hasMessageContaining("timed out");
-        writeValue(this::sendTransaction, "new", List.of("key"));
+    /** After an earlier run, the first request only learns that run's id. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 2"})
+    void delayedRequestOfInterruptedRunRevivesNoDeletedRecord(boolean hasEarlierRun, int delayedRequestNumber) {
+        if (hasEarlierRun) {
+            importValue(new ImportRun(), "earlier", "other");
+        }
+        List<Supplier<TransactionResult>> requests = new ArrayList<>();
+        ImportRun interruptedRun = new ImportRun(request -> {
+            requests.add(request);
+            if (requests.size() == delayedRequestNumber) {
+                throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+            }
+            return request.get();
+        });
+        assertThatThrownBy(() -> importValue(interruptedRun, "old", "key")).hasMessageContaining("timed out");
+        importValue(new ImportRun(), "new", "key");
         client.asBlocking().delete(customerId, "key");
 
-        Throwable error = catchThrowable(delayedRequests.getFirst()::run);
+        assertThatThrownBy(requests.getLast()::get).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
 
-        KnownBugException.throwIf(error == null, "the delayed request has created the record again");
+        assertThatThrownBy(() -> client.asBlocking().get(customerId, "key"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.RECORD_NOT_FOUND);
+    }
+
+    @Test
+    void alternatingRunsBothWrite() {
+        List<ImportRun> runs = List.of(new ImportRun(), new ImportRun());
+
+        for (int index = 0; index < 4; index++) {
+            importValue(runs.get(index % 2), "value " + index, "key");
+
+            assertValue("value " + index, List.of("key"));
+        }
     }
 
     @Test
@@ -118,6 +134,10 @@ class ConditionalPutsIT {
         writeValue(this::sendTransaction, "small", List.of("a", "b", "c", "d"));
 
         assertValue("small", List.of("a", "b", "c", "d"));
+    }
+
+    private void importValue(ImportRun run, String value, String key) {
+        writeValue(run.createSender(client.asBlocking(), customerId), value, List.of(key));
     }
 
     private TransactionResult sendTransaction(List<Operation> operations, RequestOptions options) {
