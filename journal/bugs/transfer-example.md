@@ -21,3 +21,15 @@ An outbox in a clearing customer was rejected for now: while a transaction cover
 customer's record leaves the transfer undecidable.
 
 `TransferIT.completesOpenTransferBeforeItErasesThePayer` and `keepsPayerWhoseOpenTransferCannotBeCredited` cover it.
+
+## The clearing records abroad kept the id of an erased payer
+
+**Found by** a model that read the example's manual.
+
+**Cause.** The key of an outcome was the transfer's reference, which has the payer's id. Outcomes are never deleted, and a rejection is stored in every jurisdiction.
+
+**Fix.** The key has the SHA-256 of the reference. A credit and a refund also read the unhashed key, so a transfer that release 0.4.0 has credited is not refunded. Those earlier keys stay.
+
+**Cost.** One more check per credit, and one more read per jurisdiction after a refused credit. Processes of both versions must not run together.
+
+**Tests.** `TransferIT.keepsNoIdOfErasedPayerAbroad` and `keepsOutcomeOfPreviousRelease`.

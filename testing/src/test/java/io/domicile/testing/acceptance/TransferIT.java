@@ -1,9 +1,9 @@
 package io.domicile.testing.acceptance;
 
 import static io.domicile.examples.transfer.TransferService.BALANCE_KEY;
-import static io.domicile.testing.KnownBugException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
@@ -17,7 +17,6 @@ import io.domicile.examples.transfer.Transfer;
 import io.domicile.examples.transfer.TransferService;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.testing.KnownBugException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code examples/transfer} against a cluster without faults. The fault harness runs it with them. */
 class TransferIT {
@@ -207,9 +205,6 @@ class TransferIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The records of the clearing customers name the payer",
-            withExceptions = KnownBugException.class)
     void keepsNoIdOfErasedPayerAbroad() throws InterruptedException {
         openAccount("eu:erased-payer");
         openAccount("us:paid-payee");
@@ -223,8 +218,31 @@ class TransferIT {
                 .mapToObj(index ->
                         CLUSTER.runCommand("export", "us:clearing-" + index).stdout())
                 .collect(Collectors.joining());
-        assertThat(records).isNotEmpty();
-        checkPromise(() -> assertThat(records).doesNotContain("eu:erased-payer"));
+        assertThat(records).contains("outcome/").doesNotContain("eu:erased-payer");
+    }
+
+    /** Release 0.4.0 has stored the outcome under the unhashed reference, and has not cleared the outbox. */
+    @ParameterizedTest
+    @ValueSource(strings = {"credited", "rejected"})
+    void keepsOutcomeOfPreviousRelease(String outcome) throws InterruptedException {
+        Transfer transfer = new Transfer("1", "eu:payer-" + outcome, "us:payee-" + outcome, 10);
+        openAccount(transfer.payer());
+        openAccount(transfer.payee());
+        assertThat(service.debitPayer(transfer)).isTrue();
+        String reference = "1/" + transfer.payer();
+        String clearingId = "us:clearing-" + Math.floorMod(reference.hashCode(), 4);
+        Throwable creationError = catchThrowable(
+                () -> router.sendRequest(clearingId, client -> client.createCustomer(clearingId, "us-1")));
+        assertThat(creationError)
+                .matches(error -> error == null || error.getMessage().contains("customer_exists"));
+        router.sendRequest(
+                clearingId, client -> client.put(clearingId, "outcome/" + reference, Contents.ofUtf8(outcome)));
+        boolean isCredited = outcome.equals("credited");
+
+        assertThat(service.runTransfer(transfer)).isEqualTo(isCredited);
+
+        assertThat(readBalance(transfer.payer())).isEqualTo(INITIAL_BALANCE - (isCredited ? 10 : 0));
+        assertThat(readBalance(transfer.payee())).isEqualTo(INITIAL_BALANCE);
     }
 
     @ParameterizedTest

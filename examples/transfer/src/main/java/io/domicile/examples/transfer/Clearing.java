@@ -8,10 +8,15 @@ import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.client.OperationResult;
 import io.domicile.client.Part;
 import io.domicile.client.ScanPage;
 import io.domicile.client.ScanQuery;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -110,7 +115,8 @@ final class Clearing {
                             createCredit(customerId, reference, transfer),
                             Part.of(
                                     createCustomer(client, reference),
-                                    Operation.put(OUTCOME_PREFIX + reference, CREDITED)
+                                    Operation.check(OUTCOME_PREFIX + reference, Condition.IF_ABSENT),
+                                    Operation.put(computeOutcomeKey(reference), CREDITED)
                                             .withCondition(Condition.IF_ABSENT),
                                     Operation.add(BALANCE_KEY, -transfer.amount())))));
             return true;
@@ -122,12 +128,32 @@ final class Clearing {
             String clearingId = router.sendRequest(
                     getCustomerId(jurisdiction, reference.hashCode()),
                     client -> createCustomer(client, jurisdiction, reference));
-            if (router.putIfAbsent(clearingId, OUTCOME_PREFIX + reference, REJECTED)
-                    .equals(CREDITED)) {
+            if (router.putIfAbsent(clearingId, computeOutcomeKey(reference), REJECTED)
+                            .equals(CREDITED)
+                    || hasLegacyCredit(clearingId, reference)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** The example of release 0.4.0 has the unhashed {@code reference} in the key of an outcome. */
+    private boolean hasLegacyCredit(String clearingId, String reference) throws InterruptedException {
+        OperationResult outcome = router.sendRequest(
+                        clearingId, client -> client.getAll(clearingId, List.of(OUTCOME_PREFIX + reference)))
+                .results()
+                .get(0);
+        return outcome.exists() && outcome.value().equals(CREDITED);
+    }
+
+    /** An outcome outlasts the payer, in any jurisdiction, so its key must not have the payer's id in {@code reference}. */
+    private static String computeOutcomeKey(String reference) {
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(reference.getBytes(StandardCharsets.UTF_8));
+            return OUTCOME_PREFIX + HexFormat.of().formatHex(hash);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-256", e);
+        }
     }
 
     /** Stops at the first timeout, since each further outbox of an unavailable jurisdiction would take as long. */
