@@ -11,8 +11,21 @@ The restore also adds the keys of its file, without a limit.
 
 **Cost.** The first part can scan 256 MiB instead of 32.
 
-**Open.** Beyond 8 MiB of keys, the oldest that the file lacks are still dropped, after a confirmation. Shrinking the results only moved that bound. The first part must remove the damaged
-records and store the keys in one change: keys that later changes add would be in a leader's memory only, and a takeover would lose them unreported. A fix needs a staged import
-through the log, which was not built. `DamageRepairTest.restoreKeepsOldestOfManyKeys` is expected to fail.
+**Tests.** `ManyKeysRestoreTest.restoreKeepsKeysOfOldestSmallResults`, and `DamageRepairTest.restoreKeepsKeysWhoseResultsDoNotFit`, which replaces a test that expected the second execution.
 
-**Tests.** `DamageRepairTest.restoreKeepsKeysOfOldestSmallResults`, and `restoreKeepsKeysWhoseResultsDoNotFit`, which replaces a test that expected the second execution.
+## More than 8 MiB of keys
+
+Shrinking the results only moved the bound: the first part removes the damaged records, and stores the keys that it keeps, in one change.
+
+**Fix.** From level 2 on, the refusal of such a first part has `can_list_results`. `ResultResender` then pages through the home replica's readable results, sends an empty first part with the version of that listing,
+and returns the results in later parts, while the customer is still quarantined. A key that the first part has kept keeps its response; the others answer `outcome_unknown`.
+Until they are stored, the system record `DROPPED_RESULTS` makes another restore ask for consent.
+
+**Rejected.** Hashes of the dropped keys in the first part would only move the bound again, to the 32 MiB that one step may scan.
+
+**Cost.** One request per 128 KiB of results, and one per 500 keys, each with an entry in the audit log. One lookup per part of any restore. None of this was timed.
+
+**Open.** If the command ends between its first part and its last key, only it had the dropped keys. The next run reports that. Keeping them needs a staged replacement of the customer in the store, or a file of contents that outlasts
+the command; neither was built. Only the home replica is listed, so a peer still contributes at most 8 MiB. `ManyKeysRestoreTest.repeatOfInterruptedRestoreKeepsOldestOfManyKeys` is expected to fail.
+
+**Tests.** `ManyKeysRestoreTest.restoreKeepsOldestOfManyKeys`, which now sends the command's parts in place of one with `accepts_lost_keys`, and `CustomerRestoreIT.keepsIdempotencyKeysThatExceedFirstPart`.

@@ -3,6 +3,7 @@ package io.domicile.client;
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.ResultPage;
 import io.domicile.protocol.wire.Scan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -229,6 +230,10 @@ public final class BlockingClient {
     TransactionResult transactInImport(
             String customerId, List<Operation> operations, RequestOptions options, long runId, long replacedRunId) {
         return awaitResult(() -> client.transactInImport(customerId, operations, options, runId, replacedRunId));
+    }
+
+    ResultPage listResults(RestoreRecords query) {
+        return awaitResult(() -> client.listResults(query));
     }
 
     void importKeys(String customerId, ImportKeys command) {

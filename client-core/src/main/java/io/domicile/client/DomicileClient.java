@@ -21,6 +21,7 @@ import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.ResultPage;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -484,6 +485,13 @@ public final class DomicileClient implements AutoCloseable {
         } catch (DomicileException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    CompletableFuture<ResultPage> listResults(RestoreRecords query) {
+        return sender.sendRequest(
+                () -> encoder.encodeCommand(
+                        query.getCustomerId(), Request.newBuilder().setRestoreRecords(query), RequestOptions.DEFAULT),
+                (response, trace) -> response.toMessage().getResultPage());
     }
 
     CompletableFuture<Placement> restoreRecords(RestoreRecords restore) {

@@ -8,6 +8,7 @@ import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
+import io.domicile.protocol.wire.ResultPage;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.ScanResult;
 import io.domicile.protocol.wire.ShardStatusQuery;
@@ -110,6 +111,11 @@ public final class OperatorCalls {
     /** Sends one part of a restore, which may come from a backup. */
     public static Placement restoreRecords(BlockingClient client, RestoreRecords part) {
         return client.restoreRecords(part);
+    }
+
+    /** Sends a {@code query} that has {@code list_results_from}. */
+    public static ResultPage listResults(BlockingClient client, RestoreRecords query) {
+        return client.listResults(query);
     }
 
     public static Failure getFailure(DomicileException error) {

@@ -6,14 +6,18 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Problems;
+import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.client.OperatorCalls;
 import io.domicile.client.RestoreOptions;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +27,8 @@ import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the records of a quarantined or damaged customer with its lines of an export. The nodes refuse the customer
@@ -40,6 +46,10 @@ public final class CustomerRestorer {
     private final String customerId;
     private final PartSender sender;
     private final Consumer<String> confirmer;
+
+    /** Null if {@link #sender} addresses no cluster. */
+    private final @Nullable Router router;
+
     private final List<Operation> pendingPuts = new ArrayList<>();
     private final LongSummaryStatistics versions = new LongSummaryStatistics();
     private final List<String> pendingKeys = new ArrayList<>();
@@ -65,10 +75,17 @@ public final class CustomerRestorer {
                             return client.asBlocking().restoreCustomer(customerId, puts, options);
                         }))
                         .epoch(),
-                confirmer);
+                confirmer,
+                router);
     }
 
     CustomerRestorer(String customerId, PartSender sender, Consumer<String> confirmer) {
+        this(customerId, sender, confirmer, null);
+    }
+
+    private CustomerRestorer(
+            String customerId, PartSender sender, Consumer<String> confirmer, @Nullable Router router) {
+        this.router = router;
         this.customerId = customerId;
         this.sender = sender;
         this.confirmer = confirmer;
@@ -84,7 +101,7 @@ public final class CustomerRestorer {
             requireArgument(hasLine, "the file has no line of the customer");
             sendPart(/* hasMore= */ false);
             return new Result(recordCount, acceptsLostKeys);
-        } catch (CommandException | DomicileException | IOException e) {
+        } catch (CommandException | DomicileException | IOException | UncheckedIOException e) {
             ProblemJson problem = Problems.create(e);
             throw new CommandException(problem.code(), problem.detail() + "; " + describeOutcome(e), e);
         }
@@ -144,16 +161,50 @@ public final class CustomerRestorer {
         try {
             epoch = sender.sendPart(pendingPuts, createOptions(hasMore, /* isLossAccepted= */ false));
         } catch (DomicileException e) {
-            if (e.getCode() != ErrorCode.RECORDS_DAMAGED) {
-                throw e;
+            if (router != null && OperatorCalls.getFailure(e).getCanListResults()) {
+                resendResults(router);
+            } else {
+                confirmLoss(e);
             }
-            confirmer.accept(e.getDetail());
-            acceptsLostKeys = true;
             epoch = sender.sendPart(pendingPuts, createOptions(hasMore, acceptsLostKeys));
         }
         pendingPuts.clear();
         pendingKeys.clear();
         pendingBytes = 0;
+    }
+
+    private void confirmLoss(DomicileException refusal) {
+        if (refusal.getCode() != ErrorCode.RECORDS_DAMAGED) {
+            throw refusal;
+        }
+        confirmer.accept(refusal.getDetail());
+        acceptsLostKeys = true;
+    }
+
+    /** Starts the restore with parts that have only the customer's own idempotency keys. */
+    private void resendResults(Router cluster) {
+        try (ResultResender resender = new ResultResender(customerId)) {
+            RestoreRecords firstPart = resender.listResults(
+                    query -> sendRequest(cluster, client -> OperatorCalls.listResults(client, query)));
+            Consumer<RestoreRecords.Builder> partSender = part -> {
+                RestoreRecords chainedPart = part.setPreviousEpoch(epoch).build();
+                epoch = sendRequest(cluster, client -> OperatorCalls.restoreRecords(client, chainedPart))
+                        .epoch();
+            };
+            try {
+                partSender.accept(firstPart.toBuilder());
+            } catch (DomicileException e) {
+                confirmLoss(e);
+                partSender.accept(firstPart.toBuilder().setAcceptsLostKeys(true));
+            }
+            resender.sendResults(partSender);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T sendRequest(Router cluster, Function<BlockingClient, T> request) {
+        return Retries.sendRequest(() -> cluster.routeClient(customerId, client -> request.apply(client.asBlocking())));
     }
 
     private RestoreOptions createOptions(boolean hasMore, boolean isLossAccepted) {

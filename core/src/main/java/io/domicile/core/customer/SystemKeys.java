@@ -40,6 +40,9 @@ public final class SystemKeys {
     /** The value is the last {@code Request.import_run_id}, in big-endian order. */
     public static final ByteString IMPORT_RUN = ByteString.copyFrom(new byte[] {PREFIX, 'n'});
 
+    /** It exists while a restore has dropped results that its later parts are to store again. */
+    public static final ByteString DROPPED_RESULTS = ByteString.copyFrom(new byte[] {PREFIX, 'o'});
+
     /** The value has the encoded mutations of a prepared part. Their expiry times are relative. */
     public static final ByteString INTENT = ByteString.copyFrom(new byte[] {PREFIX, 't'});
 

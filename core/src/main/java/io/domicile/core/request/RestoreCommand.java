@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,8 @@ final class RestoreCommand {
     /** The caller discards {@code change} if the answer is a failure. */
     Response.Builder restorePart(OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
         if (!hasValidKeys(part)) {
-            return Failures.createInvalid("field results or restore_history of the restore is malformed");
+            return Failures.createInvalid(
+                    "field results, listed_results or restore_history of the restore is malformed");
         }
         Response.Builder refusal = part.getPreviousEpoch() != 0
                 ? checkPredecessor(customer, part)
@@ -155,23 +157,33 @@ final class RestoreCommand {
             return refuseCondition("the customer cannot be restored, because it is "
                     + QuarantineCommands.describeReason(QUARANTINE_REASON_AMBIGUOUS_ERASURE));
         }
+        boolean hasNewLevel = localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
+        if (part.hasListResultsFrom()) {
+            return Response.newBuilder()
+                    .setResultPage(ListedResults.readPage(store, customer, part.getListResultsFrom()));
+        }
         SalvageReply results = PeerSalvage.salvageLocally(
                 store, customer.getDigest(), change.getHeader().getWatermarkMillis());
+        boolean canListResults = hasNewLevel && results.getHasDroppedResults();
         Damage damage = customer.findDamage();
-        if (!results.getIsReadable() && damage != null && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+        if (!results.getIsReadable() && damage != null && hasNewLevel) {
             results = PeerSalvage.addPeerResults(customer, damage, results);
             if (results == null) {
                 return Response.newBuilder().setFailure(PeerSalvage.AWAITING_PEERS);
             }
         }
-        if (!part.getAcceptsLostKeys() && (!results.getIsReadable() || results.getHasDroppedResults())) {
-            String cause = results.getIsReadable()
-                    ? "the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes"
-                    : "the damaged data may hold idempotency keys of the customer";
-            return Failures.create(
+        boolean isListed = canListResults && ListedResults.coversResults(customer, part);
+        String cause = part.getAcceptsLostKeys() ? null : findLossCause(customer, results, isListed);
+        if (cause != null) {
+            Response.Builder refusal = Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                    cause + ", so a restore keeps only " + results.getRecordsCount()
-                            + " stored results, and a retry of a write whose key is lost takes effect again");
+                    cause
+                            + (canListResults
+                                    ? ""
+                                    : ", so a restore keeps only " + results.getRecordsCount() + " stored results")
+                            + ", and a retry of a write whose key is lost takes effect again");
+            refusal.getFailureBuilder().setCanListResults(canListResults);
+            return refusal;
         }
         change.setClear(true)
                 .addAllMutations(results.getRecordsList())
@@ -180,7 +192,22 @@ final class RestoreCommand {
                 .addMutations(LinkReader.createHorizon(
                         change.getHeader().getCommitTime(), change.getHeader().getWatermarkMillis()))
                 .addMutations(createIdRecord(part));
+        if (isListed) {
+            ListedResults.addMark(change);
+        }
         return null;
+    }
+
+    /** Returns why a restore that starts with {@code results} may lose idempotency keys, or null. */
+    private @Nullable String findLossCause(OwnedCustomer customer, SalvageReply results, boolean isListed) {
+        if (!results.getIsReadable()) {
+            return "the damaged data may hold idempotency keys of the customer";
+        } else if (results.getHasDroppedResults() && !isListed) {
+            return "the customer's idempotency keys exceed " + Limits.MAX_TRANSACTION_BYTES + " bytes";
+        }
+        return ListedResults.hasMark(store, customer)
+                ? "an interrupted restore has dropped idempotency keys of the customer"
+                : null;
     }
 
     private static StoredRecord.Builder createIdRecord(RestoreRecords part) {
@@ -278,6 +305,9 @@ final class RestoreCommand {
                         .setExpiresAtMillis(expiryMillis));
             }
         }
+        if (!change.getClear()) {
+            ListedResults.addResults(customer, part, expiryMillis, change);
+        }
         ImportedKeys.addResults(
                 part.getIdempotencyKeysList(),
                 /* isSingleCustomer= */ false,
@@ -295,7 +325,9 @@ final class RestoreCommand {
     private static boolean hasValidKeys(RestoreRecords part) {
         try {
             var _ = RestoreHistory.parseFrom(part.getRestoreHistory());
-            for (StoredRecord result : part.getResultsList()) {
+            for (StoredRecord result : Stream.concat(
+                            part.getResultsList().stream(), part.getListedResultsList().stream())
+                    .toList()) {
                 var _ = Response.parseFrom(
                         StoredResult.parseFrom(result.getValue()).getResponse());
                 if (!result.getKey().startsWith(SystemKeys.FIRST_RESULT)

@@ -392,8 +392,8 @@ final class WriteExecutor {
             case IMPORT_KEYS -> importKeys(customer, command.getImportKeys(), change);
             default -> placements.startMove(customer, command, change);
         };
-        if (answer.getFailure().equals(PeerSalvage.AWAITING_PEERS)) {
-            // A fence would store this failure as the request's result.
+        if (answer.getFailure().equals(PeerSalvage.AWAITING_PEERS) || answer.hasResultPage()) {
+            // Neither answer may be stored as the request's result.
             response.writeFields(answer.build());
             answerAfterPending(customer, request, response, responder);
             return;

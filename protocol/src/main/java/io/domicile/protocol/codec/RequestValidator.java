@@ -21,6 +21,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates requests. Clients call it before sending, and nodes again on receipt. */
@@ -187,11 +188,17 @@ public final class RequestValidator {
         if (restore.getResultVersions().getMaxVersionsCount() > Limits.MAX_INCARNATION + 1) {
             return reportInvalid("result_versions of a restore must have at most one version per incarnation");
         }
+        if (restore.getListedResultsCount() > Limits.MAX_IMPORTED_KEYS) {
+            return reportInvalid(
+                    "listed_results of a restore must have at most " + Limits.MAX_IMPORTED_KEYS + " results");
+        } else if (restore.hasListResultsFrom() && (restore.getPreviousEpoch() != 0 || restore.hasExpectedVersion())) {
+            return reportInvalid("list_results_from of a restore excludes previous_epoch and expected_version");
+        }
         Failure keyFailure = validateImportedKeys(restore.getIdempotencyKeysList(), Limits.MAX_IMPORTED_KEYS);
         if (keyFailure != null) {
             return keyFailure;
         }
-        long byteCount = restore.getResultsList().stream()
+        long byteCount = Stream.concat(restore.getResultsList().stream(), restore.getListedResultsList().stream())
                 .mapToLong(result -> result.getKey().size() + result.getValue().size())
                 .sum();
         for (Operation put : restore.getOperationsList()) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,7 +37,8 @@ class CustomerRestoreIT {
     private static final ClusterExtension CLUSTER = new ClusterExtension();
 
     private static final List<String> REGIONS = List.of("eu-1", "eu-2", "eu-3");
-    private static final List<String> CUSTOMER_IDS = List.of("eu:killed", "eu:concurrent", "eu:kept", "eu:lost");
+    private static final List<String> CUSTOMER_IDS =
+            List.of("eu:killed", "eu:concurrent", "eu:kept", "eu:lost", "eu:many-keys");
 
     /** One bit of each stored copy of this text is flipped. */
     private static final String DAMAGED_TEXT = "damaged-text";
@@ -46,6 +48,10 @@ class CustomerRestoreIT {
 
     /** More than one window of the input, so a command that reads a pipe sends requests before its end. */
     private static final int RECORD_COUNT = 40_000;
+
+    /** With 250 bytes each, they exceed the first part of a restore. */
+    private static final List<String> IMPORTED_KEYS =
+            IntStream.range(0, 30_000).mapToObj("%0250d"::formatted).toList();
 
     private final List<Process> processes = new ArrayList<>();
     private final Map<String, Long> paymentVersions = new HashMap<>();
@@ -131,6 +137,22 @@ class CustomerRestoreIT {
         assertThat(client.get("eu:lost", "balance").value()).isEqualTo(Contents.ofUtf8("100"));
     }
 
+    @Test
+    void keepsIdempotencyKeysThatExceedFirstPart() throws IOException {
+        assertThat(runRestore("eu:many-keys", createLine("eu:many-keys", "balance"))
+                        .requireSuccess()
+                        .stdout())
+                .contains("all idempotency keys are kept");
+
+        String exported =
+                CLUSTER.runCommand("export", "eu:many-keys").requireSuccess().stdout();
+        assertThat(Pattern.compile("\\d{250}").matcher(exported).results().count())
+                .isEqualTo(IMPORTED_KEYS.size());
+        assertThatThrownBy(() -> sendPayment("eu:many-keys", "payment")).hasMessageStartingWith("outcome_unknown");
+        sendPayment("eu:many-keys", "new");
+        assertThat(client.get("eu:many-keys", "balance").value()).isEqualTo(Contents.ofUtf8("200"));
+    }
+
     private void createDamagedCustomers() throws IOException {
         for (String customerId : CUSTOMER_IDS) {
             client.createCustomer(customerId, "eu-1");
@@ -138,6 +160,12 @@ class CustomerRestoreIT {
             paymentVersions.put(
                     customerId, sendPayment(customerId, customerId.equals("eu:lost") ? DAMAGED_TEXT : "payment"));
         }
+        Path keyFile = Files.write(
+                directory.resolve("keys.jsonl"),
+                IMPORTED_KEYS.stream()
+                        .map("{\"customer\": \"eu:many-keys\", \"idempotency_keys\": [\"%s\"]}"::formatted)
+                        .toList());
+        CLUSTER.runCommand("import", keyFile.toString()).requireSuccess();
         IntStream.range(0, FILLER_COUNT).forEach(index -> client.createCustomer("eu:filler-" + index, "eu-1"));
         for (String region : REGIONS) {
             while (!isCheckpointed(region)) {

@@ -25,7 +25,6 @@ import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a record store costs only the damaged customer, and only until a peer has sent a copy. */
 class DamageRepairTest {
@@ -386,73 +384,15 @@ class DamageRepairTest {
         });
     }
 
-    @Test
-    void restoreKeepsKeysOfOldestSmallResults() {
-        assertThat(restoreManySmallResults(10_000, "key-", /* exceedsLimit= */ false))
-                .isFalse();
-    }
-
-    @Test
-    void restoreNeedsConsentToDropOldestKeys() {
-        restoreManySmallResults(30_000, "k".repeat(250), /* exceedsLimit= */ true);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A restore keeps 8 MiB of keys", withExceptions = KnownBugException.class)
-    void restoreKeepsOldestOfManyKeys() {
-        KnownBugException.throwIf(
-                restoreManySmallResults(30_000, "k".repeat(250), /* exceedsLimit= */ true),
-                "the repeat of the oldest write has taken effect again");
-    }
-
-    /** Returns whether the repeat of the oldest write takes effect again. */
-    private static boolean restoreManySmallResults(int writeCount, String keyPrefix, boolean exceedsLimit) {
-        boolean[] isRepeated = {false};
-        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
-            script.write(EU, "read", "x".repeat(exceedsLimit ? 1 : 850));
-            List<Request> writes = IntStream.range(0, writeCount)
-                    .mapToObj(index -> createKeyedRead(script, keyPrefix + index))
-                    .toList();
-            ToLongFunction<Request> sendWrite = write -> script.await(script.startUnrecordedCall(write))
-                    .getTransaction()
-                    .getVersion();
-            long oldestVersion = sendWrite.applyAsLong(writes.getFirst());
-            for (int offset = 1; offset < writes.size() - 1; offset += 100) {
-                writes.subList(offset, Math.min(offset + 100, writes.size() - 1)).stream()
-                        .map(script::startUnrecordedCall)
-                        .toList()
-                        .forEach(script::await);
-            }
-            long newestVersion = sendWrite.applyAsLong(writes.getLast());
-            storeValue(script);
-            script.cluster.listNodes(EU).forEach(node -> damageValue(script, node, false));
-            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
-            Request.Builder restore = createRestore(script);
-
-            if (exceedsLimit) {
-                assertThat(sendWrite(script, restore.build()).getFailure().getDetail())
-                        .contains("exceed 8388608 bytes");
-                restore.getRestoreRecordsBuilder().setAcceptsLostKeys(true);
-            }
-            assertThat(script.await(script.startUnrecordedCall(restore.build())))
-                    .matches(Response::hasPlacement);
-
-            assertThat(newestVersion).isGreaterThan(oldestVersion);
-            assertThat(sendWrite.applyAsLong(writes.getLast())).isEqualTo(newestVersion);
-            isRepeated[0] = sendWrite.applyAsLong(writes.getFirst()) > newestVersion;
-        });
-        return isRepeated[0];
-    }
-
     /** Returns a write whose result has the value of record "read". */
-    private static Request createKeyedRead(FaultScript script, String idempotencyKey) {
+    static Request createKeyedRead(FaultScript script, String idempotencyKey) {
         Request.Builder write =
                 script.createPut("key", "value").toBuilder().setIdempotencyKey(ByteString.copyFromUtf8(idempotencyKey));
         write.getTransactionBuilder().mergeFrom(script.createGet("read").getTransaction());
         return write.build();
     }
 
-    private static Response sendWrite(FaultScript script, Request write) {
+    static Response sendWrite(FaultScript script, Request write) {
         return script.await(script.startUnrecordedCall(write));
     }
 
@@ -684,7 +624,7 @@ class DamageRepairTest {
         lagging.release();
     }
 
-    private static Request.Builder createRestore(FaultScript script) {
+    static Request.Builder createRestore(FaultScript script) {
         return script.customer
                 .createRequest()
                 .setRestoreRecords(RestoreRecords.newBuilder()
@@ -715,12 +655,12 @@ class DamageRepairTest {
         script.waitForMove(MoveId.parse(erasure.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
     }
 
-    private static void storeValue(FaultScript script) {
+    static void storeValue(FaultScript script) {
         script.write(EU, "large", VALUE);
         script.runForMillis(3_000);
     }
 
-    private static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
+    static void damageValue(FaultScript script, SimulatedNode node, boolean failsReads) {
         damageText(script, node, VALUE, failsReads);
     }
 

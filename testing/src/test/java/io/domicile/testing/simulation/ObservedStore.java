@@ -242,6 +242,16 @@ record ObservedStore(
     }
 
     @Override
+    public ScannedSlice salvageSlice(
+            Digest digest,
+            ByteString fromKey,
+            long maxScannedBytes,
+            Consumer<StoredRecord> visitor,
+            Consumer<KeyRange> onLoss) {
+        return delegate.salvageSlice(digest, fromKey, maxScannedBytes, visitor, onLoss);
+    }
+
+    @Override
     public boolean salvageRecord(Digest digest, ByteString key, Consumer<StoredRecord> visitor) {
         return delegate.salvageRecord(digest, key, visitor);
     }
