@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.domicile.cli.transfer.ConditionalPuts;
+import io.domicile.cli.transfer.ImportRun;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,9 @@ class TransferRulesTest {
     @Test
     void classesThatWriteRecordsUseConditionalPuts() {
         classes()
-                .that(DescribedPredicate.describe("call transact or put of a client", TransferRulesTest::writesRecords))
+                .that(DescribedPredicate.describe(
+                        "call transact or put of a client, or get a sender of ImportRun",
+                        TransferRulesTest::writesRecords))
                 .should()
                 .callMethod(
                         ConditionalPuts.class,
@@ -30,7 +33,10 @@ class TransferRulesTest {
 
     private static boolean writesRecords(JavaClass javaClass) {
         return javaClass.getMethodCallsFromSelf().stream()
-                .anyMatch(call -> call.getTargetOwner().getSimpleName().endsWith("Client")
-                        && List.of("transact", "put").contains(call.getName()));
+                .anyMatch(call -> (call.getTargetOwner().getSimpleName().endsWith("Client")
+                                && List.of("transact", "put").contains(call.getName()))
+                        || (call.getTargetOwner().isEquivalentTo(ImportRun.class)
+                                && call.getName().equals("createSender"))
+                        || (call.getName().equals("transactInImport") && !javaClass.isEquivalentTo(ImportRun.class)));
     }
 }
