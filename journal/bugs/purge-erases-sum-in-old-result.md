@@ -10,4 +10,7 @@
 A cluster's feature level does not say whether it has run 0.3.0. The erasure stays, because a card number that survives a purge is worse than an unknown outcome.
 It affects only keys from before the upgrade, until they expire.
 
+**Not built.** The purge could encrypt such a result with the request's hash, and keep only a hash of that. Only the same request could then read it. That keeps a derivative of a purged number on the disks, and changes how
+backups and restores classify the result, in order to replace an answer that is safe.
+
 **Test.** `PurgeOfPreviousResultIT` is expected to fail.

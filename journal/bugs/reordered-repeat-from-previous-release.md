@@ -25,3 +25,15 @@ A later tester showed two more cases in which the repeat's first customer has no
 No fix was built for either. Exported markers would cover an import with the same ids and secret.
 
 **Test.** `TransactionKeyTest.reorderedRepeatFromPreviousReleasePaysOnce`.
+
+## What a fix would need
+
+No leader can decide these cases from its own records, since the repeat is, for each of them, identical to a new transfer that must succeed:
+
+| Leader | Receives from the client of 0.4.0 | Has stored |
+|---|---|---|
+| Of the repeat's first customer | The key, and the fingerprint of the new order | Nothing of the key |
+| Of the former first customer | Its operations, without key or fingerprint | The key, which this request does not name |
+
+If 0.4.0 leads the first of them during the repeat, no new code sees the key at all, so no fix is possible. Otherwise the two leaders would have to exchange the key, and the parts or their hashes, before the decision. That is a new peer protocol
+with contents in the commit path, only for clients of 0.4.0. It is not shown to be impossible, and was not attempted. Refusing their keyed transactions would break the rolling upgrade. With a client of 0.5.0, only a leader of 0.4.0 misses the repeat.
