@@ -181,7 +181,8 @@ public final class ExpirySweeper {
                     || !customer.admitsChange(LogPriority.EXPIRY)
                     || health.isBacklogged()) {
                 return finishTask();
-            } else if (customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals()) {
+            } else if ((customer.countGroupProposals() >= MAX_GROUP_PROPOSAL_COUNT && customer.hasProposals())
+                    || !expirer.acceptsBatch(customer)) {
                 return false;
             }
             long wallMillis = medianClock.getLowerWallMillis();

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,19 @@ import org.jspecify.annotations.Nullable;
  * no clock can make it return, and the feed shows the deletion.
  */
 public final class RecordExpirer {
-    /** One step looks each record up. */
+    /** The records of one change. One step looks each up, and a lookup in a pending change parses all of that change. */
     public static final int MAX_BATCH_SIZE = 64;
+
+    /** A scan or an export ends only if the batches of one step cover the records that expire during a commit. */
+    public static final int MAX_BATCH_COUNT = 8;
 
     /** A lookup of a large record reads its whole block, so a step ends after this size of such blocks. */
     private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    /** A full follower reports the end of its log space only with its next heartbeat, so deletions must not outrun those. */
+    private static final long FULL_DISK_BUDGET_BYTES = 128 << 10;
+
+    private static final long BUDGET_INTERVAL_MILLIS = 100;
 
     /** The timers of pending writes are not in the store, so the customer is visited again after this time. */
     private static final long PENDING_TIMER_DELAY_MILLIS = 1_000;
@@ -48,30 +57,70 @@ public final class RecordExpirer {
      * @param nextDeadlineMillis that of the first other timer, or 0
      * @param isComplete no further timer is due
      */
-    record DueTimers(List<ByteString> keys, long nextDeadlineMillis, boolean isComplete) {}
+    record DueTimers(List<ByteString> keys, long nextDeadlineMillis, boolean isComplete) {
+        /** Returns the key from which to continue a scan that started after {@code afterKey}, or null if it is complete. */
+        @Nullable
+        ByteString findNextKey(ByteString afterKey) {
+            return isComplete ? null : keys.isEmpty() ? afterKey : keys.getLast();
+        }
+    }
 
     private final RecordStore store;
     private final Counters counters;
     private final Set<Digest> trackedDigests = new HashSet<>();
+    private long budgetIntervalIndex;
+    private long intervalByteCount;
 
     public RecordExpirer(RecordStore store, Counters counters) {
         this.store = store;
         this.counters = counters;
     }
 
-    /** Proposes the deletion of the expired ones of {@code recordKeys}, or without any, of the first expired records. */
+    /** Proposes the deletion of the expired ones of {@code recordKeys}. */
     public void deleteRecords(OwnedCustomer customer, List<ByteString> recordKeys) {
-        if (!acceptsChange(customer)) {
-            return;
-        } else if (recordKeys.isEmpty()) {
-            deleteNextBatch(customer, ByteString.EMPTY);
-            return;
+        for (int start = 0; start < recordKeys.size() && acceptsBatch(customer); start += MAX_BATCH_SIZE) {
+            Change.Builder change = customer.createChange();
+            recordKeys
+                    .subList(start, Math.min(start + MAX_BATCH_SIZE, recordKeys.size()))
+                    .forEach(key -> addDeletion(customer, key, change));
+            if (change.getMutationsCount() > 0) {
+                proposeBatch(customer, change);
+            }
         }
-        Change.Builder change = customer.createChange();
-        recordKeys.forEach(key -> addDeletion(customer, key, change));
-        if (change.getMutationsCount() > 0) {
-            proposeChange(customer, change, Completion.IGNORE);
+    }
+
+    /** Proposes the deletion of up to {@code maxBatchCount} batches of the first expired records. Returns whether one was incomplete. */
+    public boolean deleteFirstRecords(OwnedCustomer customer, int maxBatchCount) {
+        if (!acceptsBatch(customer)) {
+            return false;
         }
+        long wallMillis = customer.getMedianClock().getLowerWallMillis();
+        return visitFirstBatches(
+                maxBatchCount,
+                afterKey -> acceptsBatch(customer)
+                        ? deleteBatch(customer, afterKey, wallMillis, /* coversEarlierTimers= */ true)
+                        : afterKey);
+    }
+
+    /** Makes the reads of {@link #deleteFirstRecords} as a trial. */
+    public void tryFirstReads(Digest digest, long wallMillis) {
+        visitFirstBatches(MAX_BATCH_COUNT, afterKey -> tryReads(digest, afterKey, wallMillis));
+    }
+
+    /** {@code visitor} returns {@link DueTimers#findNextKey} of a batch. Returns whether the first batch was incomplete. */
+    private boolean visitFirstBatches(int maxBatchCount, Function<ByteString, @Nullable ByteString> visitor) {
+        long endByteCount = store.getLargeBlockByteCount() + MAX_BATCH_BYTES;
+        ByteString afterKey = ByteString.EMPTY;
+        for (int index = 0; index < maxBatchCount && store.getLargeBlockByteCount() < endByteCount; index++) {
+            ByteString nextKey = visitor.apply(afterKey);
+            if (nextKey == null) {
+                return index > 0;
+            } else if (nextKey.equals(afterKey)) {
+                break;
+            }
+            afterKey = nextKey;
+        }
+        return true;
     }
 
     /** Makes {@link #hasTrackedDeletion} true until the customer's present proposals have ended. */
@@ -99,6 +148,19 @@ public final class RecordExpirer {
         return !timers.keys().isEmpty() || !timers.isComplete();
     }
 
+    /** Like {@link #acceptsChange}. On full disks, it also limits the deletions to {@link #FULL_DISK_BUDGET_BYTES} per interval. */
+    boolean acceptsBatch(OwnedCustomer customer) {
+        if (!acceptsChange(customer)) {
+            return false;
+        }
+        long intervalIndex = customer.getClockReading() / BUDGET_INTERVAL_MILLIS;
+        if (intervalIndex != budgetIntervalIndex) {
+            budgetIntervalIndex = intervalIndex;
+            intervalByteCount = 0;
+        }
+        return intervalByteCount < FULL_DISK_BUDGET_BYTES || customer.admitsContents();
+    }
+
     static boolean acceptsChange(OwnedCustomer customer) {
         Placement placement = customer.getPlacement();
         return placement.getResidence() == Residence.RESIDENCE_RESIDENT
@@ -113,12 +175,18 @@ public final class RecordExpirer {
     }
 
     /**
-     * Handles the due timers after {@code afterKey}, for a customer that {@link #acceptsChange}. Returns the key from which to
+     * Handles the due timers after {@code afterKey}, for a customer that {@link #acceptsBatch}. Returns the key from which to
      * continue, or null after the last.
      */
     @Nullable
     ByteString deleteNextBatch(OwnedCustomer customer, ByteString afterKey) {
-        long wallMillis = customer.getMedianClock().getLowerWallMillis();
+        // A write between two steps can add a timer before afterKey.
+        return deleteBatch(customer, afterKey, customer.getMedianClock().getLowerWallMillis(), afterKey.isEmpty());
+    }
+
+    /** With {@code coversEarlierTimers}, the deletion of every stored timer up to {@code afterKey} is pending. */
+    private @Nullable ByteString deleteBatch(
+            OwnedCustomer customer, ByteString afterKey, long wallMillis, boolean coversEarlierTimers) {
         Change.Builder change = customer.createChange();
         DueTimers timers = visitDueTimers(customer.getDigest(), afterKey, wallMillis, timerKey -> {
             ByteString recordKey = timerKey.substring(Timers.RECORD_KEY_OFFSET);
@@ -128,24 +196,28 @@ public final class RecordExpirer {
             }
         });
         long previousMillis = change.getHeader().getFirstDeadlineMillis();
-        // A write between two batches can add a timer before afterKey.
-        if (timers.isComplete() && afterKey.isEmpty() && Deadlines.hasPassed(previousMillis, wallMillis)) {
+        if (timers.isComplete() && coversEarlierTimers && Deadlines.hasPassed(previousMillis, wallMillis)) {
             long pendingMillis = customer.hasProposals() ? wallMillis + PENDING_TIMER_DELAY_MILLIS : 0;
             change.getHeaderBuilder()
                     .setFirstDeadlineMillis(Deadlines.selectEarlier(timers.nextDeadlineMillis(), pendingMillis));
         }
         if (change.getMutationsCount() > 0 || change.getHeader().getFirstDeadlineMillis() != previousMillis) {
-            proposeChange(customer, change, Completion.IGNORE);
+            proposeBatch(customer, change);
         }
-        return timers.isComplete()
-                ? null
-                : timers.keys().isEmpty() ? afterKey : timers.keys().getLast();
+        return timers.findNextKey(afterKey);
     }
 
-    /** Makes the reads of {@link #deleteNextBatch} as a trial. */
-    void tryReads(Digest digest, ByteString afterKey, long wallMillis) {
+    private void proposeBatch(OwnedCustomer customer, Change.Builder change) {
+        proposeChange(customer, change, Completion.IGNORE);
+        intervalByteCount += change.build().getSerializedSize();
+        customer.advanceNextHeader();
+    }
+
+    /** Makes the reads of {@link #deleteNextBatch} as a trial, and returns its result. */
+    @Nullable
+    ByteString tryReads(Digest digest, ByteString afterKey, long wallMillis) {
         RecordView record = new RecordView().setNeedsValue(false);
-        visitDueTimers(
+        DueTimers timers = visitDueTimers(
                 digest,
                 afterKey,
                 wallMillis,
@@ -154,6 +226,7 @@ public final class RecordExpirer {
                         digest.low(),
                         Slice.copyOf(timerKey.substring(Timers.RECORD_KEY_OFFSET)),
                         record));
+        return timers.findNextKey(afterKey);
     }
 
     /** Passes the timers of one batch to {@code visitor}, which may read the store, and returns them. */

@@ -215,29 +215,37 @@ public final class OwnedCustomer implements ExpiryContext {
      */
     public HeaderView getNextHeader() {
         if (!hasNextHeader) {
-            hasNextHeader = true;
-            Proposals.Proposal pending = findLastProposal();
-            nextHeader.copyFrom(pending != null ? getProposals().readHeader(pending) : header);
-            SteadyClock clock = customers.getSteadyClock();
-            long clockReading = clock.getReading();
-            // The watermark runs only where the customer resides, so no time counts in two jurisdictions.
-            long elapsedMillis = Customers.isResident(getPlacement()) && !customers.areWatermarksPaused()
-                    ? clock.measureElapsedMillis(nextHeader.getClockReading(), clockReading)
-                    : 0;
-            nextSequenceOffset = pending != null
-                    ? 0
-                    : getProposals().getSequenceOffsets().selectOffset(leader, header.getClockReading(), clockReading);
-            nextHeader
-                    .setPlacement(null)
-                    .setJournalExpiryMillis(0)
-                    .setFirstDeadlineMillis(Deadlines.decodeFirstDeadline(nextHeader.getFirstDeadlineMillis()))
-                    .setVersion(computeBaseVersion(nextHeader.getVersion()))
-                    .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
-                    .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
-                    .setClockReading(clockReading)
-                    .setCommitTime(customers.getHybridClock().computeNextTime(nextHeader.getCommitTime()));
+            computeNextHeader(customers.getSteadyClock().getReading());
         }
         return nextHeader;
+    }
+
+    /** Permits a further change after {@link #propose}. It has the same clock reading, on which {@link #getScanCutoffMillis} depends. */
+    public void advanceNextHeader() {
+        computeNextHeader(getClockReading());
+    }
+
+    private void computeNextHeader(long clockReading) {
+        hasNextHeader = true;
+        Proposals.Proposal pending = findLastProposal();
+        nextHeader.copyFrom(pending != null ? getProposals().readHeader(pending) : header);
+        SteadyClock clock = customers.getSteadyClock();
+        // The watermark runs only where the customer resides, so no time counts in two jurisdictions.
+        long elapsedMillis = Customers.isResident(getPlacement()) && !customers.areWatermarksPaused()
+                ? clock.measureElapsedMillis(nextHeader.getClockReading(), clockReading)
+                : 0;
+        nextSequenceOffset = pending != null
+                ? 0
+                : getProposals().getSequenceOffsets().selectOffset(leader, header.getClockReading(), clockReading);
+        nextHeader
+                .setPlacement(null)
+                .setJournalExpiryMillis(0)
+                .setFirstDeadlineMillis(Deadlines.decodeFirstDeadline(nextHeader.getFirstDeadlineMillis()))
+                .setVersion(computeBaseVersion(nextHeader.getVersion()))
+                .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
+                .setWatermarkMillis(nextHeader.getWatermarkMillis() + elapsedMillis)
+                .setClockReading(clockReading)
+                .setCommitTime(customers.getHybridClock().computeNextTime(nextHeader.getCommitTime()));
     }
 
     /**

@@ -137,6 +137,10 @@ public final class CommandExecutor {
             return;
         } else if (request.hasScan()) {
             reads.tryScan(request);
+            if (request.isAwaitingExpiry() && request.getScan().isExport()) {
+                expirer.tryFirstReads(
+                        new Digest(request.getDigestHigh(), request.getDigestLow()), clock.getWallMillis());
+            }
         } else if (request.readsCustomerChanges()) {
             reads.tryCustomerChanges(request);
         }
@@ -163,11 +167,16 @@ public final class CommandExecutor {
                     ? executeWithReadLimit(customer, request, responder)
                     : executeCommand(customer, request, responder);
         } catch (ExpiredRecordException e) {
-            expirer.deleteRecords(customer, e.getKeys());
+            boolean hasFullBatch = e.getKeys().size() >= RecordExpirer.MAX_BATCH_SIZE;
+            if (e.getKeys().isEmpty()) {
+                hasFullBatch = expirer.deleteFirstRecords(customer, ReadExecutor.getMaxBatchCount(request));
+            } else {
+                expirer.deleteRecords(customer, e.getKeys());
+            }
             if (!customer.getMedianClock().isDecided() && !customer.hasProposals()) {
                 return refuseForClocks(request, responder);
             }
-            if (request.hasScan() && e.getKeys().size() >= RecordExpirer.MAX_BATCH_SIZE) {
+            if (request.hasScan() && hasFullBatch) {
                 request.markAwaitingExpiry();
                 expirer.trackDeletion(customer);
             }
@@ -177,7 +186,7 @@ public final class CommandExecutor {
         }
     }
 
-    /** Each change wakes all scans of the customer. Once one has found a whole batch expired, the others need not repeat its reads. */
+    /** Each change wakes all scans and exports of the customer. Once one has found a whole batch expired, the others need not repeat its reads. */
     private boolean awaitsDeletion(RequestView request) {
         return request.isAwaitingExpiry()
                 && expirer.hasTrackedDeletion(new Digest(request.getDigestHigh(), request.getDigestLow()));

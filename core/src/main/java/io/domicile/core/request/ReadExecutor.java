@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.move.MoveDriver;
@@ -81,6 +82,7 @@ final class ReadExecutor {
                     customer.getHeader().getVersion(),
                     customer.getScanCutoffMillis(),
                     customer.getExpiryCutoffMillis(),
+                    getMaxBatchCount(request) * RecordExpirer.MAX_BATCH_SIZE,
                     response)) {
                 responses.discardResponse();
                 customer.requestNextStep();
@@ -95,6 +97,11 @@ final class ReadExecutor {
         responses.markResidence(customer.getPlacement());
         responses.sendResponse(responder, request.getCallId());
         return true;
+    }
+
+    /** Returns how many batches of expired records a scan or an export may delete. One marked request per customer and commit does so. */
+    static int getMaxBatchCount(RequestView request) {
+        return request.isAwaitingExpiry() ? RecordExpirer.MAX_BATCH_COUNT : 1;
     }
 
     long getReadByteCount() {
@@ -129,7 +136,7 @@ final class ReadExecutor {
             return;
         }
         try {
-            scanPage.tryWritePage(request, 0, 0, 0, responses.beginResponse());
+            scanPage.tryWritePage(request, 0, 0, 0, 0, responses.beginResponse());
         } finally {
             responses.discardResponse();
         }

@@ -18,15 +18,13 @@ import java.util.function.Predicate;
 
 /** Encodes one page of a scan from applied state, in one step and therefore consistently. It is reusable. */
 final class ScanPage {
-    /** A scan ends only if one deletion covers the records that expire during a commit. */
-    private static final int MAX_EXPIRED_KEYS = 512;
-
     private final RecordStore store;
     private final Predicate<RecordView> visitor = this::addRecord;
     private ProtoWriter output = new ProtoWriter();
     private final List<ByteString> expiredKeys = new ArrayList<>();
     private long cutoffMillis;
     private long nowMillis;
+    private int maxExpiredCount;
     private boolean awaitsDeletion;
     private boolean keysOnly;
     private boolean hasMore;
@@ -41,13 +39,19 @@ final class ScanPage {
     /**
      * Writes the result of the request's scan as a field of a {@link Response}, or returns false if it must be repeated.
      *
-     * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}. It names those up to
-     *     {@code wallMillis}, since their deletion advances the cutoff to that time.
+     * @throws ExpiredRecordException if the page has a deadline up to {@code expiryCutoffMillis}. It names at most {@code
+     *     maxExpiredKeyCount} of those up to {@code wallMillis}, since their deletion advances the cutoff to that time.
      */
     boolean tryWritePage(
-            RequestView request, long customerVersion, long expiryCutoffMillis, long wallMillis, ProtoWriter response) {
+            RequestView request,
+            long customerVersion,
+            long expiryCutoffMillis,
+            long wallMillis,
+            int maxExpiredKeyCount,
+            ProtoWriter response) {
         cutoffMillis = expiryCutoffMillis;
         nowMillis = wallMillis;
+        maxExpiredCount = maxExpiredKeyCount;
         awaitsDeletion = false;
         ScanView scan = request.getScan();
         output = response;
@@ -89,12 +93,12 @@ final class ScanPage {
         if (Deadlines.hasPassed(deadlineMillis, nowMillis)) {
             awaitsDeletion |= Deadlines.hasPassed(deadlineMillis, cutoffMillis);
             // The record that causes the wait must be among those that are deleted.
-            if (awaitsDeletion || expiredKeys.size() < MAX_EXPIRED_KEYS - 1) {
+            if (awaitsDeletion || expiredKeys.size() < maxExpiredCount - 1) {
                 expiredKeys.add(record.getKey().toByteString());
             }
             if (awaitsDeletion) {
                 byteCount += record.getValue().getLength();
-                return expiredKeys.size() < MAX_EXPIRED_KEYS;
+                return expiredKeys.size() < maxExpiredCount;
             }
         }
         remainingCount--;

@@ -90,11 +90,19 @@ class DeadlineOrderTest {
 
     @Test
     void scansBesideContinuousExpiryAndWrites() {
-        FaultScript.run(script -> assertThat(countFailedScans(script, 4)).isZero());
+        FaultScript.run(script -> assertThat(countFailedScans(script, 4, ExpirySteps.createScan(script, "key/")))
+                .isZero());
+    }
+
+    @Test
+    void exportsBesideContinuousExpiryAndWrites() {
+        FaultScript.run(script -> assertThat(
+                        countFailedScans(script, 7, ExportScenario.createPageRequest(script, ByteString.EMPTY)))
+                .isZero());
     }
 
     /** Records expire in the order of their keys, the customer is written every millisecond, and a commit takes about 20 ms. */
-    private static int countFailedScans(FaultScript script, int recordsPerMillisecond) {
+    private static int countFailedScans(FaultScript script, int recordsPerMillisecond, Request request) {
         long deadlineMillis = synchronizeClocks(script) + 10_000;
         int recordCount = EXPIRY_MILLIS * recordsPerMillisecond;
         for (int start = 0; start < recordCount; start += 100) {
@@ -110,8 +118,7 @@ class DeadlineOrderTest {
         runUntil(script, deadlineMillis + 20);
         int failedCount = 0;
         while (getWallMillis(script) < deadlineMillis + EXPIRY_MILLIS) {
-            CompletableFuture<Response> scan =
-                    script.askNode(script.getNode(EU, 0), ExpirySteps.createScan(script, "key/"));
+            CompletableFuture<Response> scan = script.askNode(script.getNode(EU, 0), request);
             do {
                 script.startUnrecordedCall(createRequest(script.customer, createPut("other")));
                 script.runForMillis(1);

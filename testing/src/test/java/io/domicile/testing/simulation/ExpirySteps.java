@@ -33,14 +33,18 @@ final class ExpirySteps {
 
     /** Puts {@link Limits#MAX_OPERATIONS} records per batch, whose keys start with "token". */
     static void putRecords(FaultScript script, int batchCount, String value, long deadlineMillis) {
+        putRecords(script, "token", batchCount, value, deadlineMillis);
+    }
+
+    static void putRecords(FaultScript script, String keyPrefix, int batchCount, String value, long deadlineMillis) {
         for (int batch = 0; batch < batchCount; batch++) {
             Request.Builder request = script.customer.createRequest();
             for (int index = 0; index < Limits.MAX_OPERATIONS; index++) {
                 request.getTransactionBuilder()
-                        .addOperations(
-                                script.createOperation(OperationType.OPERATION_TYPE_PUT, "token" + batch + "/" + index)
-                                        .setValue(ByteString.copyFromUtf8(value))
-                                        .setDeadlineMillis(deadlineMillis));
+                        .addOperations(script.createOperation(
+                                        OperationType.OPERATION_TYPE_PUT, keyPrefix + batch + "/" + index)
+                                .setValue(ByteString.copyFromUtf8(value))
+                                .setDeadlineMillis(deadlineMillis));
             }
             assertThat(sendRequest(script, request.build()).hasTransaction()).isTrue();
         }

@@ -10,6 +10,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.LogPriority;
+import io.domicile.storage.wal.LogSettings;
 import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -197,6 +198,52 @@ class FullDiskCleanupTest {
             assertThat(erasure.getFailure().getDetail()).isEmpty();
             assertThat(erasure).matches(Response::hasMove);
         });
+    }
+
+    /** The deletions exceed the log's headroom. Only the followers are full, so the leader learns of their log space from heartbeats. */
+    @Test
+    void expiryOfLongKeysLeavesLogSpaceForErasure() {
+        FaultScript.runWithNeighbors(1, ShardSettings.DEFAULT, script -> {
+            preallocateDefaultHeadroom(script);
+            String prefix = "k".repeat(450);
+            long deadlineMillis = ExpirySteps.getWallMillis(script) + 20_000;
+            ExpirySteps.putRecords(script, prefix, 128, "v", deadlineMillis);
+            script.cluster
+                    .listNodes(EU)
+                    .subList(1, 3)
+                    .forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(deadlineMillis + 10_000 - ExpirySteps.getWallMillis(script));
+            long sweptCount = script.sumCounters(EU, "records_expired");
+            for (int count = 0; count < 3; count++) {
+                Request scan = ExpirySteps.createScan(script, prefix);
+                assertThat(script.await(script.askNode(script.getNode(EU, 0), scan)))
+                        .matches(Response::hasFailure);
+            }
+
+            Response erasure = script.await(FullDiskErasureTest.startErasure(script, script.neighbors.getFirst()));
+
+            assertThat(erasure.getFailure().getDetail()).isEmpty();
+            assertThat(erasure).matches(Response::hasMove);
+            assertThat(script.sumCounters(EU, "records_expired")).isGreaterThan(sweptCount);
+        });
+    }
+
+    private static void preallocateDefaultHeadroom(FaultScript script) {
+        LogSettings small = LogSettings.SIMULATION;
+        LogSettings large = LogSettings.DEFAULT;
+        for (SimulatedNode node : script.cluster.listNodes(EU)) {
+            node.logSettings = new LogSettings(
+                    small.sectorBytes(),
+                    small.blockBytes(),
+                    small.segmentBytes(),
+                    large.reserveBytes(),
+                    large.headroomBytes(),
+                    large.reserveBytes() + large.headroomBytes());
+            node.holdDown(/* losesPower= */ false);
+            node.release();
+            script.runForMillis(5_000);
+        }
+        script.waitUntilSettled();
     }
 
     /** {@link FaultScript#customer} must reside in {@code jurisdiction}. */

@@ -34,6 +34,7 @@ public final class StepWork {
     private static long stepNumber;
     private static long exemptStepNumber;
     private static int taskDepth;
+    private static long totalElementCount;
 
     private StepWork() {}
 
@@ -49,6 +50,11 @@ public final class StepWork {
                         .map(site -> "one step visits up to " + site.maxElementCount + " elements, first "
                                 + site.firstViolation)
                         .collect(Collectors.joining("\n"));
+    }
+
+    /** Returns the sum over all sites and steps. */
+    static long getTotalElementCount() {
+        return totalElementCount;
     }
 
     public static void beginTask() {
@@ -111,6 +117,7 @@ public final class StepWork {
             Site site = getSite(siteName);
             site.elementCount = elementCount + (site.stepNumber == stepNumber ? site.elementCount : 0);
             site.stepNumber = stepNumber;
+            totalElementCount += elementCount;
             checkCount(site, site.elementCount);
         }
     }
