@@ -59,7 +59,7 @@ public final class BackupRestorer {
     @Option(
             names = "--if-version",
             paramLabel = "VERSION",
-            description = "For one customer: fail unless it still has the version that a preview has shown.")
+            description = "For one customer: fail if a write follows the version that a preview has shown.")
     private @Nullable Long requiredVersion;
 
     @Option(
@@ -140,7 +140,10 @@ public final class BackupRestorer {
         List<Outcome> previews = runner.runSteps(
                 customerIds,
                 id -> runStep(context, id, PREVIEWED, (plan, backup, version) -> {
-                    requireVersion(requiredVersion == null || requiredVersion.equals(version));
+                    // The nodes check a higher version during the restore, which a dry run omits.
+                    requireVersion(requiredVersion == null
+                            || requiredVersion.equals(version)
+                            || (!isDryRun && version != null && requiredVersion < version));
                     return plan.previewRestore(backup);
                 }));
         if (isDryRun || previews.stream().anyMatch(outcome -> outcome.error() != null)) {
@@ -209,7 +212,9 @@ public final class BackupRestorer {
     }
 
     private Outcome applyRestore(Context context, Outcome preview) {
-        Long previewedVersion = Objects.requireNonNull(preview.effect()).version();
+        Long previewedVersion = requiredVersion != null
+                ? requiredVersion
+                : Objects.requireNonNull(preview.effect()).version();
         boolean needsSameVersion = !confirmation.isConfirmed() || requiredVersion != null;
         String state = context.group.isMember(preview.customer()) ? UNFINISHED : "restored";
         for (int attemptCount = 1; ; attemptCount++) {

@@ -53,6 +53,7 @@ final class RestorePlan implements Closeable {
     private @Nullable Long version;
     private @Nullable StoredRecord nextRestored;
     private boolean resumesRestore;
+    private boolean hasLaterVersion;
     private long partBytes;
     private long putCount;
     private long deleteCount;
@@ -83,6 +84,7 @@ final class RestorePlan implements Closeable {
     /** Makes the nodes refuse the restore after any write since {@code previewedVersion}, which precedes that of the present records. */
     void setExpectedVersion(long previewedVersion) {
         version = previewedVersion;
+        hasLaterVersion = true;
     }
 
     /** Returns whether the nodes refuse the customer, as of {@link #readPresentRecords}. */
@@ -154,6 +156,7 @@ final class RestorePlan implements Closeable {
             group.addLastPart(part.clearRestoreHistory().build());
         } else if (!effect.changesNothing()
                 || resumesRestore
+                || hasLaterVersion
                 || effect.undoneWriteCount() > 0
                 || part.getResultsCount() > 0
                 || part.getExpectedVersion() != part.getRestoredVersion()) {

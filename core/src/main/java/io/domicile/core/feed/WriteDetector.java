@@ -36,10 +36,10 @@ public final class WriteDetector {
         return earliestVersion > version;
     }
 
+    /** A declined write stores its result, but keeps the version. So does a part that only reads and has no idempotency key. */
     private static boolean isWrite(JournalRecord record) {
         return record.getKind() != JournalKind.JOURNAL_KIND_CHANGE
                 || record.getMutationsCount() > 0
-                || record.getSystemKeysCount() > 0
-                || record.hasCommittedPart();
+                || (record.getVersionIncrease() > 0 && (record.getSystemKeysCount() > 0 || record.hasCommittedPart()));
     }
 }

@@ -14,7 +14,12 @@ record Customer(int index, String id, Digest digest, int issuer) {
     }
 
     static List<Customer> drawCustomers(RandomGenerator random, int customerCount, boolean haveSameIssuer) {
-        byte[] clusterSecret = new byte[32];
+        return drawCustomers(random, customerCount, haveSameIssuer, new byte[32]);
+    }
+
+    /** Fills {@code clusterSecret} with the secret of the customers' digests. */
+    static List<Customer> drawCustomers(
+            RandomGenerator random, int customerCount, boolean haveSameIssuer, byte[] clusterSecret) {
         random.nextBytes(clusterSecret);
         Digester digester = new Digester(clusterSecret);
         List<Customer> customers = new ArrayList<>();

@@ -50,6 +50,10 @@ final class FaultScript {
     private static final int POLL_MILLIS = 2;
 
     final Customer customer;
+
+    /** It yields the digest of {@link #customer}, but not those of the neighbors. */
+    final byte[] clusterSecret = new byte[32];
+
     final Cluster cluster;
 
     /** Further customers, in consecutive partitions from that of {@link #customer} on. */
@@ -81,7 +85,8 @@ final class FaultScript {
         environment = new Environment(1, TraceLevel.NONE, System.out);
         recorder = new Recorder(environment);
         SplittableRandom random = environment.createRandom("customers");
-        customer = Stream.generate(() -> Customer.drawCustomers(random, 1).getFirst())
+        customer = Stream.generate(() -> Customer.drawCustomers(random, 1, /* haveSameIssuer= */ false, clusterSecret)
+                        .getFirst())
                 .filter(candidate -> candidate.issuer() == EU)
                 .findFirst()
                 .orElseThrow();

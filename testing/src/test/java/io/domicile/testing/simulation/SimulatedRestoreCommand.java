@@ -72,6 +72,10 @@ final class SimulatedRestoreCommand implements SimulatedRestorer.Agent {
         options.add(ACCEPT_OPTION);
     }
 
+    void requireVersion(long version) {
+        options.add("--if-version=" + version);
+    }
+
     /** {@code changeListener} runs after the previews, before the first change. */
     Result restoreCustomers(List<Customer> customers, Runnable changeListener) {
         hasPassedPreviews = false;
