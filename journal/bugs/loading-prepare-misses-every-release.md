@@ -7,7 +7,8 @@
 **Cause.** Each woken task checks whether its records are in memory. Those of this prepare had left again, so it started a load, and the next waiter took the lock.
 `RecordLoad` limits the rounds of loads, but restarted its count whenever the records were ready, even if the task then found the customer locked.
 
-**Attempt.** A waiting prepare keeps its count. After 4 rounds and 250 ms, or 32 rounds, it reads on the shard's thread, and so keeps its position in the queue.
-All 10 transactions of the test then committed. That changes what the simulator's seeds do, and no time was left to run them.
+**Fix.** A waiting prepare keeps its count. After 4 rounds and 250 ms, or 32 rounds, it reads on the shard's thread, and so keeps its position in the queue.
 
-**Open.** `LockFairnessTest.commitsTransactionWhoseRecordsExceedCache` is expected to fail.
+**Test.** `LockFairnessTest.commitsTransactionWhoseRecordsExceedCache`. Without the fix, all of its 10 transactions fail.
+
+**Cost.** Such a prepare can block its shard for its reads from the disk.

@@ -18,6 +18,7 @@ public final class RecordLoad {
     private int roundCount;
     private long startMillis;
     private boolean loading;
+    private boolean resetsRoundCount = true;
 
     /**
      * Returns whether {@code reads} should run now. Otherwise the caller asks again: after {@code onLoaded}, and
@@ -39,8 +40,13 @@ public final class RecordLoad {
         if (loading && roundCount == 0) {
             startMillis = clock.getNowMillis();
         }
-        roundCount = status == LoadStatus.READY ? 0 : roundCount + (loading ? 1 : 0);
+        roundCount = status == LoadStatus.READY && resetsRoundCount ? 0 : roundCount + (loading ? 1 : 0);
         return status == LoadStatus.READY;
+    }
+
+    /** Counts the rounds of all later calls together. A task that waits for a lock misses each release that finds it loading. */
+    void keepRoundCount() {
+        resetsRoundCount = false;
     }
 
     private boolean isExhausted(LocalClock clock) {

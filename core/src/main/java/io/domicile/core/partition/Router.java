@@ -273,6 +273,9 @@ public final class Router {
 
     private void deferTask(RoutedTask task, Object key) {
         if (tryAdmitWait(task)) {
+            if (task.takesLock()) {
+                task.recordLoad.keepRoundCount();
+            }
             waitList.add(key, task.takesLock(), () -> resume(task));
         }
     }

@@ -37,7 +37,6 @@ class LockFairnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A prepare leaves the queue to load its records", withExceptions = KnownBugException.class)
     void commitsTransactionWhoseRecordsExceedCache() {
         TransferScript.run(transfers -> {
             Request.Builder write = TransferScript.createAdd(transfers.payer, 0);
@@ -58,9 +57,8 @@ class LockFairnessTest {
             cluster.listNodes(EU).forEach(SimulatedNode::release);
             transfers.script.waitUntilSettled();
 
-            List<Failure> failures = collectFailures(transfers, read, /* decideDelayMillis= */ 0);
-
-            KnownBugException.checkPromise(() -> assertThat(failures).isEmpty());
+            assertThat(collectFailures(transfers, read, /* decideDelayMillis= */ 0))
+                    .isEmpty();
         });
     }
 
