@@ -40,6 +40,9 @@ public sealed interface RequestOptions {
         public Values {
             if (maxReadBytes < 0) {
                 throw new IllegalArgumentException("maxReadBytes must not be negative: " + maxReadBytes);
+            } else if (IdempotencyKeys.isAmbiguous(idempotencyKey.toByteString().toStringUtf8())) {
+                throw new DomicileException(
+                        ErrorCode.INVALID_ARGUMENT, IdempotencyKeys.describeAmbiguity("the idempotency key"));
             }
         }
 
@@ -57,9 +60,6 @@ public sealed interface RequestOptions {
             if (newIdempotencyKey.isEmpty()) {
                 throw new DomicileException(
                         ErrorCode.INVALID_ARGUMENT, "the idempotency key is empty; omit it for no deduplication");
-            } else if (IdempotencyKeys.isAmbiguous(newIdempotencyKey)) {
-                throw new DomicileException(
-                        ErrorCode.INVALID_ARGUMENT, IdempotencyKeys.describeAmbiguity("the idempotency key"));
             }
             return new Values(Contents.ofUtf8(newIdempotencyKey), quorumRead, maxReadBytes, keepHome);
         }

@@ -31,6 +31,8 @@ class RequestOptionsTest {
     void refusesKeyThatAHeaderWouldTurnIntoAnother() {
         assertThatThrownBy(() -> RequestOptions.withIdempotencyKey("Zuschuß§12"))
                 .hasMessageContaining("ISO-8859-1");
+        assertThatThrownBy(() -> new RequestOptions.Values(Contents.ofUtf8("Zuschuß§12"), false))
+                .hasMessageContaining("ISO-8859-1");
         assertThat(RequestOptions.withIdempotencyKey("Zuschuß-12").idempotencyKey())
                 .isEqualTo(Contents.ofUtf8("Zuschuß-12"));
     }

@@ -172,9 +172,13 @@ class BackupReader implements AutoCloseable {
         if (report.getRestorePoint() < neededTime) {
             console.printProgress("warning: " + backup.describeDelay(report) + ", so later writes are not counted");
         }
-        // The restore point is below neededTime only after the timeout, by which every node's clock has passed that.
-        RestoreAudit.Bounds bounds =
-                new RestoreAudit.Bounds(report.getRestorePoint(), Math.max(report.getRestorePoint(), neededTime));
+        RestoreAudit.Bounds bounds;
+        try {
+            bounds = AcknowledgedTime.computeRestoreBounds(client, report, neededTime);
+        } catch (RuntimeException e) {
+            backup.close();
+            throw e;
+        }
         Agent agent = new Agent(backup, time != null ? time : report.getRestorePoint(), bounds);
         backup.warnIfUnproven(report, agent.time, console::printProgress);
         return agent;

@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -296,7 +297,7 @@ final class CoordinatedTransaction<T> {
     }
 
     private void reportReplay(Reply<T> replay) {
-        if (replay.isReadUndone()) {
+        if (replay.isReadUndone() || !transaction.parts.get(0).hasMutation()) {
             consultMarkers(replay, 1, new ArrayList<>());
         } else {
             listener.accept(new Outcome<>(List.of(replay.result()), null));
@@ -317,7 +318,12 @@ final class CoordinatedTransaction<T> {
         } else if (index <= deciderIndex) {
             consultMarkers(replay, index + 1, answers);
         } else {
-            Failure failure = judgeWrites(answers);
+            // If the first part is in effect, a missing marker or customer is no sign of a restore.
+            boolean mayBeUndone = replay.isReadUndone()
+                    || answers.stream()
+                            .map(Reply::failure)
+                            .anyMatch(each -> each != null && (each.getWriteUndone() || isTransient(each)));
+            Failure failure = mayBeUndone ? judgeWrites(answers) : null;
             if (failure == null) {
                 listener.accept(new Outcome<>(List.of(replay.result()), null));
             } else {
@@ -415,10 +421,51 @@ final class CoordinatedTransaction<T> {
         } else if (failure.getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND
                 && failure.getPartIndex() == 0
                 && hasKey()) {
-            consultResidents(reply, failure, () -> listener.accept(new Outcome<>(List.of(reply.result()), failure)));
+            consultResidents(reply, failure, () -> findLaterCustomer(reply, failure, 1));
+        } else if (failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                && failure.getPartIndex() == 0
+                && hasKey()) {
+            checkFirstCustomer(reply, failure);
         } else {
             listener.accept(new Outcome<>(List.of(reply.result()), restrictHint(failure)));
         }
+    }
+
+    /** The first customer may have been erased after its departure. Then only the markers here know of an earlier call. */
+    private void checkFirstCustomer(Reply<T> reply, Failure hint) {
+        collectMarkers(1, new TreeMap<>(), answers -> {
+            if (answers.isEmpty()) {
+                listener.accept(new Outcome<>(List.of(reply.result()), hint));
+                return;
+            }
+            locateCustomer(0, (unused, failure) -> {
+                Failure outcome = failure != null && failure.getCode() == FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND
+                        ? judgeMarkers(answers, failure)
+                        : hint;
+                listener.accept(new Outcome<>(outcome == null ? List.of() : List.of(reply.result()), outcome));
+            });
+        });
+    }
+
+    /**
+     * The first customer does not exist, and no other resides here. Names the jurisdiction of one from {@code index} on, whose marker
+     * knows of an earlier call. The caller of a gateway would send all parts there, so it gets no hint.
+     */
+    private void findLaterCustomer(Reply<T> reply, Failure absence, int index) {
+        if (index > deciderIndex || transaction.restrictsHints) {
+            listener.accept(new Outcome<>(List.of(reply.result()), absence));
+            return;
+        }
+        locateCustomer(index, (location, failure) -> {
+            if (failure != null && isTransient(failure)) {
+                reportFailure(reply, failure);
+            } else if (location.isEmpty()) {
+                findLaterCustomer(reply, absence, index + 1);
+            } else {
+                listener.accept(new Outcome<>(
+                        List.of(reply.result()), createHint("the customer resides in ", location, index)));
+            }
+        });
     }
 
     /** Without a quorum, no replica can confirm that the other customers have left too. */
@@ -462,26 +509,39 @@ final class CoordinatedTransaction<T> {
     /** The hints differ, but one may be outdated. The customers before {@code index} all reside in {@code jurisdiction}. */
     private void compareLocations(Reply<T> reply, Failure separation, int index, String jurisdiction) {
         if (index > deciderIndex) {
-            Failure hint = Requests.createFailure(
-                            FailureCode.FAILURE_CODE_WRONG_JURISDICTION, "all customers reside in " + jurisdiction)
-                    .toBuilder()
-                    .setHintJurisdiction(jurisdiction)
-                    .build();
             listener.accept(new Outcome<>(
-                    List.of(reply.result()), TransactionParts.addPartIndex(hint, separation.getPartIndex())));
+                    List.of(reply.result()),
+                    createHint("all customers reside in ", jurisdiction, separation.getPartIndex())));
             return;
         }
-        Part part = transaction.parts.get(index);
-        StepCall call = new StepCall(startNanos, (unused, response) -> {
-            String location = response.hasFailure()
-                    ? ""
-                    : response.toMessage().getPlacement().getJurisdiction();
-            if (response.hasFailure() && isTransient(response.getFailure())) {
-                reportFailure(reply, TransactionParts.addPartIndex(response.getFailure(), index));
+        locateCustomer(index, (location, failure) -> {
+            if (failure != null && isTransient(failure)) {
+                reportFailure(reply, failure);
             } else if (location.isEmpty() || (index > 0 && !location.equals(jurisdiction))) {
                 listener.accept(new Outcome<>(List.of(reply.result()), separation));
             } else {
                 compareLocations(reply, separation, index + 1, location);
+            }
+        });
+    }
+
+    private static Failure createHint(String detailPrefix, String jurisdiction, int index) {
+        Failure hint =
+                Requests.createFailure(FailureCode.FAILURE_CODE_WRONG_JURISDICTION, detailPrefix + jurisdiction)
+                        .toBuilder()
+                        .setHintJurisdiction(jurisdiction)
+                        .build();
+        return TransactionParts.addPartIndex(hint, index);
+    }
+
+    /** Passes {@code onLocated} the jurisdiction of the customer at {@code index}, or an empty one and the failure. */
+    private void locateCustomer(int index, BiConsumer<String, @Nullable Failure> onLocated) {
+        Part part = transaction.parts.get(index);
+        StepCall call = new StepCall(startNanos, (unused, response) -> {
+            if (response.hasFailure()) {
+                onLocated.accept("", TransactionParts.addPartIndex(response.getFailure(), index));
+            } else {
+                onLocated.accept(response.toMessage().getPlacement().getJurisdiction(), null);
             }
         });
         call.setRequest(

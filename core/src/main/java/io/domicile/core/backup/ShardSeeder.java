@@ -130,6 +130,15 @@ public final class ShardSeeder {
                 if (replica.nodeId() == nodeId && topology.getShard(partition) == shardIndex) {
                     replicasByPartition.put(partition, replica);
                 }
+                Topology.Node holder = topology.getNode(replica.nodeId());
+                if (holder.state() == Topology.NodeState.REMOVED
+                        && replica.region() == topology.locateNode(nodeId).regionIndex()
+                        && topology.getReplica(map, partition, replica.region()).equals(holder)) {
+                    throw new BackupException(
+                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                            "cluster.json still has replicas of this region on the removed node " + holder.name()
+                                    + ", so its seed would be incomplete; seed another region");
+                }
             }
         }
         // The nodes write the catalog's records again.

@@ -88,11 +88,12 @@ public final class BackupInbox {
         return hasSpace && clock.getNowMillis() - agent.reportMillis < Limits.BACKUP_SILENCE_MILLIS;
     }
 
-    /** Lists the disks of the active agents, without those that are known to be of release 0.4.0. */
+    /** Lists the disks of the active agents. Below level 2, at which release 0.4.0 stops, it omits those that are known to run that. */
     List<Long> listCoveringDisks() {
+        boolean includesAll = localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
         return localShard.getJurisdiction().listActiveBackups().stream()
                 .map(Topology.Backup::parseDiskId)
-                .filter(diskId -> getAgent(diskId).answersCoverageQueries)
+                .filter(diskId -> includesAll || getAgent(diskId).answersCoverageQueries)
                 .toList();
     }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,31 @@ class RestoreConsistencyTest {
             SeedConsistencyTest.purgePayee(backups);
 
             assertThat(auditRestore(backups, timeAfter, transfers.payer)).hasSize(1);
+        });
+    }
+
+    @Test
+    void refusesRestoreUntilAgentHasCaughtUpWithRecovery() {
+        BackupScript.runWithoutPayee(backups -> {
+            FaultScript script = backups.script;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            var snapshots = RegionRecoveryTest.takeSnapshots(script);
+            script.initializeCustomer();
+            backups.transfers.pay(10, "pay-1");
+            long time = backups.waitForRestorePoint(EU);
+            agent.device.disk.setCapacityBytes(agent.device.disk.getUsedBytes());
+            script.waitUntil(() -> !agent.createReport().getProblem().isEmpty());
+            LostArrivalRecoveryTest.recoverFromSnapshots(script, EU, snapshots);
+            var command = new SimulatedRestoreCommand(
+                    script.cluster, script.clusterSecret, agent, time, new SplittableRandom(1));
+            List<Customer> payees = List.of(backups.transfers.payee);
+
+            assertThat(command.restoreCustomers(payees, () -> {})).isEqualTo(SimulatedRestoreCommand.Result.REFUSED);
+
+            agent.device.disk.setCapacityBytes(Long.MAX_VALUE);
+            backups.waitForRestorePoint(EU);
+            assertThat(command.restoreCustomers(payees, () -> {}))
+                    .isEqualTo(SimulatedRestoreCommand.Result.PARTIAL_TRANSACTION);
         });
     }
 

@@ -84,6 +84,10 @@ class RestoredKeyTest {
             assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUndone);
 
             restoreGuardian(timeAfterPayment);
+            assertThat(pay("undone", 10)).matches(RestoredKeyTest::isUndone);
+
+            restoreCustomer(transfers.payer, timeAfterPayment);
+            restoreCustomer(transfers.payee, timeAfterPayment);
             assertThat(pay("undone", 10)).matches(RestoredKeyTest::isReplay);
         });
     }
@@ -104,6 +108,22 @@ class RestoredKeyTest {
 
             restoreCustomer(transfers.payer, time);
             assertThat(pay("pay-1", 10)).matches(RestoredKeyTest::isUndone);
+        });
+    }
+
+    /** Below level 2, such a payment has no links, so nothing asks for a restore of the guardian. */
+    @Test
+    void refusesPaymentWhoseOnlyWritingPartIsRestored() {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            List<Request.Builder> parts = List.of(createRead(guardian), createAdd(transfers.payer, -10));
+            long time = awaitRestorePoint();
+            transfers.transact("fee-1", parts);
+            awaitRestorePoint();
+            assertThat(transfers.transact("fee-1", parts)).matches(RestoredKeyTest::isReplay);
+
+            restoreCustomer(transfers.payer, time);
+
+            assertThat(transfers.transact("fee-1", parts)).matches(RestoredKeyTest::isUndone);
         });
     }
 

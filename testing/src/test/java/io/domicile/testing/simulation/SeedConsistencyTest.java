@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.SeedAudit;
 import io.domicile.core.backup.ShardSeeder;
+import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.recovery.RecoveryProcedure;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.MoveId;
@@ -39,6 +40,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A seeded jurisdiction has whole transactions, or refuses their customers, and keeps what protects its customers. */
 class SeedConsistencyTest {
     private static final int SHORT_FEED_RETENTION_SECONDS = 8;
+
+    /** {@code node remove --dead} writes cluster.json before a replica has moved. */
+    @Test
+    void refusesRegionWhoseReplicasAreOnRemovedNode() {
+        BackupScript.run(2, BackupScript.DEFAULT_FEED_RETENTION_SECONDS, backups -> {
+            long time = backups.waitForRestorePoint(EU);
+            Runnable endLoss = backups.wipeDisks(EU);
+            SimulatedNode node = backups.script.getNode(EU, 0);
+            Topology topology = node.getDevice().topology;
+            Topology.Node removed = topology.locateNode(node.nodeId).getRegion().nodes().stream()
+                    .filter(other -> other.id() != node.nodeId)
+                    .findFirst()
+                    .orElseThrow();
+            node.getDevice().topology = topology.withJurisdiction(MapEdits.markRemoved(topology, removed.name()));
+
+            assertThatThrownBy(() -> backups.seedNode(node, time))
+                    .isInstanceOf(BackupException.class)
+                    .hasMessageContaining("removed node " + removed.name());
+
+            node.getDevice().topology = topology;
+            for (SimulatedNode each : backups.script.cluster.listNodes(EU)) {
+                backups.seedNode(each, time);
+            }
+            backups.script.cluster.listNodes(EU).forEach(SimulatedNode::release);
+            backups.script.recoverJurisdiction(EU, endLoss);
+            SimulatedAudit.auditJurisdiction(backups.script.cluster, EU);
+        });
+    }
 
     @Test
     void undoesBothPartsOfLaterTransfer() {

@@ -156,7 +156,6 @@ final class SimulatedRestoreCommand implements SimulatedRestorer.Agent {
                 millis += POLL_MILLIS) {
             environment.events.runForMillis(POLL_MILLIS);
         }
-        long restorePoint = agent.createReport().getRestorePoint();
-        return new RestoreAudit.Bounds(restorePoint, Math.max(restorePoint, acknowledgedTime));
+        return AcknowledgedTime.computeRestoreBounds(client, agent.createReport(), acknowledgedTime);
     }
 }

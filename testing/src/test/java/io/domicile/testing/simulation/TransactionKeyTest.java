@@ -284,6 +284,27 @@ class TransactionKeyTest {
     }
 
     @Test
+    void replaysPaymentOfPayerWhoWasErasedAbroad() {
+        TransferScript.run(transfers -> {
+            transfers.pay(10, "pay-1");
+            moveAbroad(transfers, transfers.payer);
+            transfers.script.runForMillis(10_000);
+            assertThat(transfers.pay(10, "pay-1").failure().getHintJurisdiction())
+                    .isEqualTo("us");
+            transfers.call(FaultScript.US, transfers.payer, TransferScript.createMove(transfers.payer, ""));
+            transfers.script.runForMillis(5_000);
+
+            Outcome<TransactionResult> abroad = transfers.await(TransferScript.startPayment(
+                    transfers.startCoordinator(FaultScript.US), transfers.payer, transfers.payee, 10, "pay-1"));
+
+            assertThat(abroad.failure().getHintJurisdiction()).isEqualTo("eu");
+            assertThat(transfers.pay(10, "pay-1")).isEqualTo(new Outcome<TransactionResult>(List.of(), null));
+            assertThat(transfers.pay(10, "pay-2").failure().getCode())
+                    .isEqualTo(FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
+        });
+    }
+
+    @Test
     void gatewayOmitsHintWithoutQuorum() {
         TransferScript.run(transfers -> {
             moveAbroad(transfers, transfers.payee);
