@@ -49,11 +49,13 @@ public record BackupHealth(
 
     /** Returns the report of a whole agent from those of its shards. */
     public static BackupReport mergeReports(List<BackupReport> shards) {
-        BackupReport.Builder merged = BackupReport.newBuilder().setRestorePoint(Long.MAX_VALUE).setReconciledIncarnation(Integer.MAX_VALUE);
+        BackupReport.Builder merged =
+                BackupReport.newBuilder().setRestorePoint(Long.MAX_VALUE).setReconciledIncarnation(Integer.MAX_VALUE);
         for (BackupReport shard : shards) {
             merged.setEarliestTime(Math.max(merged.getEarliestTime(), shard.getEarliestTime()))
                     .setRestorePoint(Math.min(merged.getRestorePoint(), shard.getRestorePoint()))
-                    .setReconciledIncarnation(Math.min(merged.getReconciledIncarnation(), shard.getReconciledIncarnation()))
+                    .setReconciledIncarnation(
+                            Math.min(merged.getReconciledIncarnation(), shard.getReconciledIncarnation()))
                     .setUnprovenTime(Math.max(merged.getUnprovenTime(), shard.getUnprovenTime()))
                     .setStoredBytes(merged.getStoredBytes() + shard.getStoredBytes())
                     .setAgeMillis(Math.max(merged.getAgeMillis(), shard.getAgeMillis()))
