@@ -19,4 +19,8 @@ median and the local clock, and answers each poll of an agent with up to 16 such
 **Limit.** A wall time is still compared with commit times, and can give an older state, in these cases: the lead is below 1 s, by which correct clocks may differ; the time is within 50 ms of a commit time that is ahead,
 where it may be a restore point; or all nodes have restarted, and the clocks have caught up before the agent returns. If the jurisdiction's own clocks are all fast, no process there can know that.
 
+**Failed attempt for the jurisdiction's own clocks.** Each shard reported a forward step of its stable median against its monotonic clock as a jump. `returnsNoOldStateWhileOwnClocksAreFast` then passed, but it was undone for two reasons.
+One suspended machine sees the same step, and made the agent refuse 22 s of intact history (`TimeJumpTest.acceptsWallTimeDuringSuspensionOfOneNode`). And a time after the skipped period still gave an older state
+(`returnsNoOldStateWhileOwnClocksStayFast`, expected to fail). No fix is possible for that: every process sees the same as after the correction of slow clocks, where that answer is right.
+
 **Tests.** `TimeJumpTest`, and the tests named `returnsNoOldState*` in `BackupCoverageTest`. Three failed before the second fix, and `returnsNoOldStateWhileOwnClocksAreFast` is expected to fail.

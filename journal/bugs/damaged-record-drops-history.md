@@ -13,6 +13,9 @@ and no format changes. A damaged history gets no further changes, so it has no h
 **Still open.** A block of small records spans several keys. It can have had any key between its bounds, from any time, so no state can be proven whole, and the history is dropped as before. So it is
 after damage to the list of chains, the list of writes or an extent's metadata. A state that needs the lost bytes cannot be recovered without a second copy, which another agent has.
 
+**Failed attempt.** The salvage accepted a block of several keys, and kept the states before the older stamp of its two bounds. `keepsStateBeforeWriteInDamagedBlockOfSeveralKeys` then passed, but
+an exact state lacked an older record whose key lay between them (`returnsNoStateWithoutRecordOfDamagedBlock`). It was undone. The readable bytes are the same with and without such a record, so no fix is possible in the present format.
+
 **Left to try.** A count of versions per write and per snapshot, with the present records from the nodes, could prove the other states. It needs a new format, and the cleaner and expiry must keep the counts.
 
 **Cost.** The repair first copies the history, which needs its size in free space, and the partition's restore point waits for that.

@@ -116,7 +116,11 @@ public final class BackupInbox {
 
     /** Tells the {@code ReplacedRecordWriter} up to which time every agent has all snapshots. */
     void publishRestorePoint() {
-        customers.getReplacedRecordWriter().setRestorePoint(computeLowestTime(BackupReport::getRestorePoint));
+        customers
+                .getReplacedRecordWriter()
+                .setRestorePoint(
+                        computeLowestTime(BackupReport::getRestorePoint),
+                        customers.getHybridClock().getHighestTime());
     }
 
     /** Returns the {@code unread_links} for the erasure of {@code customer}. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds {@link ReplacedRecords} to the changes that follow an arrival, a purge or a clearing restore, so that a backup agent that reads
- * its snapshot late has every state. Each replica tracks those customers in memory. One that it forgets only gets a gap in the backup.
+ * its snapshot late has every state. Each replica tracks those customers in memory. While an agent lacks a time that it
+ * has forgotten, it adds them for every customer who has ever arrived or been purged.
  */
 public final class ReplacedRecordWriter {
     private static final int MAX_CUSTOMER_COUNT = 16_384;
@@ -27,8 +28,18 @@ public final class ReplacedRecordWriter {
 
     private long restorePoint = Long.MAX_VALUE;
 
-    /** {@code time} is the lowest restore point of the agents, or {@link Long#MAX_VALUE} if no change may have replaced records. */
-    public void setRestorePoint(long time) {
+    /** {@link #snapshotTimes} can lack the times up to this one, because of a restart or its size limit. */
+    private long forgottenTime;
+
+    private boolean hasStarted;
+
+    /**
+     * @param time the lowest restore point of the agents, or {@link Long#MAX_VALUE} if no change may have replaced records
+     * @param highestTime the shard's hybrid time, which at the first call covers the changes of all former processes
+     */
+    public void setRestorePoint(long time, long highestTime) {
+        forgottenTime = hasStarted ? forgottenTime : Math.max(forgottenTime, highestTime);
+        hasStarted = true;
         restorePoint = time;
         while (!snapshotTimes.isEmpty() && snapshotTimes.firstEntry().getValue() <= time) {
             snapshotTimes.pollFirstEntry();
@@ -43,15 +54,17 @@ public final class ReplacedRecordWriter {
     void observeReplacement(Digest digest, long commitTime) {
         snapshotTimes.putLast(digest, commitTime);
         if (snapshotTimes.size() > MAX_CUSTOMER_COUNT) {
-            snapshotTimes.pollFirstEntry();
+            forgottenTime =
+                    Math.max(forgottenTime, snapshotTimes.pollFirstEntry().getValue());
         }
     }
 
     /** An agent that is later than the journal's retention gets no changes anyway. */
     boolean needsReplacedRecords(ChangeView change, int retentionSeconds) {
-        Long snapshotTime = snapshotTimes.isEmpty() ? null : snapshotTimes.get(change.getDigest());
-        return snapshotTime != null
-                && snapshotTime > restorePoint
+        long snapshotTime = Math.max(
+                snapshotTimes.isEmpty() ? 0 : snapshotTimes.getOrDefault(change.getDigest(), 0L),
+                forgottenTime > restorePoint && change.getHeader().getGeneration() != 0 ? forgottenTime : 0);
+        return snapshotTime > restorePoint
                 && change.getHeader().getCommitTime() - snapshotTime < TimeUnit.SECONDS.toMicros(retentionSeconds)
                 && !change.isClear()
                 && !change.rewritesRecords();

@@ -61,6 +61,29 @@ class BackupCoverageTest {
     }
 
     @Test
+    void hasStateOfArrivalAfterRestartOfAllNodes() {
+        BackupScript.runWithSettings(FaultScript.createCheckpointingSettings(), backups -> {
+            FaultScript script = backups.script;
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            BackupTest.moveUntilServed(script, EU, US);
+            long arrivalTime = backups.takeTime(US);
+            // After a checkpoint, no node replays the arrival.
+            for (int index = 0; index < 10; index++) {
+                script.write(US, "large", "v".repeat(50_000));
+                script.runForMillis(500);
+            }
+            script.cluster.listNodes(US).forEach(node -> node.holdDown(true));
+            script.cluster.listNodes(US).forEach(SimulatedNode::release);
+            script.waitUntilSettled();
+
+            writeTwiceAndStartAgent(backups, US);
+
+            assertThat(backups.readExactValues(US, arrivalTime)).containsExactly("old");
+        });
+    }
+
+    @Test
     void refusesStateOfArrivalWhoseRecordsAreTooLargeToRetain() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
@@ -77,6 +100,31 @@ class BackupCoverageTest {
 
             assertThat(backups.readExactValues(US, earlyTime)).isEmpty();
             assertThat(backups.readExactValues(US, time)).containsExactly("first", "entry");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Replaced records must fit into their change", withExceptions = KnownBugException.class)
+    void hasStateOfArrivalBeforeOverwriteOfLargeRecords() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            String largeValue = "v".repeat(Limits.MAX_VALUE_BYTES);
+            List<String> keys = List.of("large 1", "large 2");
+            keys.forEach(key -> script.write(EU, key, largeValue));
+            backups.waitForRestorePoint(US);
+            backups.getAgent(US).stop(false);
+            BackupTest.moveUntilServed(script, EU, US);
+            long arrivalTime = backups.takeTime(US);
+            Request.Builder write = script.createPut(keys.getFirst(), "small").toBuilder();
+            write.getTransactionBuilder()
+                    .mergeFrom(script.createPut(keys.getLast(), "small").getTransaction());
+            assertThat(script.call(US, write.build()).hasTransaction()).isTrue();
+
+            writeTwiceAndStartAgent(backups, US);
+
+            List<String> values = backups.readExactValues(US, arrivalTime);
+            KnownBugException.throwIf(values.isEmpty(), "the backup has no state of that time");
+            assertThat(values).hasSize(3);
         });
     }
 
@@ -262,6 +310,22 @@ class BackupCoverageTest {
         });
     }
 
+    /** The keys that bound the damaged block were written after that state. */
+    @Test
+    void returnsNoStateWithoutRecordOfDamagedBlock() {
+        BackupScript.run(backups -> {
+            backups.script.write(EU, "ledger 45", "an early entry");
+            long time = backups.waitForRestorePoint(EU);
+            for (int index = 0; index < 90; index++) {
+                backups.script.write(EU, "ledger " + index + "0", "entry " + index + " of the ledger");
+            }
+
+            damageValue(backups, "an early entry");
+
+            assertThat(backups.readExactValues(EU, time)).isIn(List.of(), List.of("old", "an early entry"));
+        });
+    }
+
     /** Flips a bit in each stored copy of {@code value}, and waits for the repair. */
     private static void damageValue(BackupScript backups, String value) {
         SimulatedBackupAgent agent = backups.getAgent(EU);
@@ -322,6 +386,20 @@ class BackupCoverageTest {
         BackupScript.run(backups -> {
             long stepMillis = 20_000;
             stepClocks(backups.script, stepMillis);
+            backups.script.write(EU, "key", "new");
+            long wallTime = backups.waitForRestorePoint(EU) - stepMillis * 1_000;
+
+            checkPromise(() -> checkValueOrRefusal(backups, EU, wallTime, "new"));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Clocks that are all fast look correct", withExceptions = KnownBugException.class)
+    void returnsNoOldStateWhileOwnClocksStayFast() {
+        BackupScript.run(backups -> {
+            long stepMillis = 5_000;
+            stepClocks(backups.script, stepMillis);
+            backups.script.runForMillis(2 * stepMillis);
             backups.script.write(EU, "key", "new");
             long wallTime = backups.waitForRestorePoint(EU) - stepMillis * 1_000;
 

@@ -64,29 +64,47 @@ final class BackupScript {
                 steps);
     }
 
+    static void runWithSettings(ShardSettings settings, Consumer<BackupScript> steps) {
+        runWithoutPayee(
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT),
+                DEFAULT_FEED_RETENTION_SECONDS,
+                2,
+                settings,
+                prependCreation(steps));
+    }
+
     /** Leaves the payee's creation to {@code steps}. */
     static void runWithoutPayee(Consumer<BackupScript> steps) {
         runWithoutPayee(
                 ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT),
                 DEFAULT_FEED_RETENTION_SECONDS,
                 2,
+                ShardSettings.DEFAULT,
                 steps);
     }
 
     private static void run(
             Topology original, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
-        runWithoutPayee(original, feedRetentionSeconds, neighborCount, backups -> {
+        runWithoutPayee(original, feedRetentionSeconds, neighborCount, ShardSettings.DEFAULT, prependCreation(steps));
+    }
+
+    private static Consumer<BackupScript> prependCreation(Consumer<BackupScript> steps) {
+        return backups -> {
             backups.script.initializeCustomer();
             backups.waitForRestorePoint(EU);
             steps.accept(backups);
-        });
+        };
     }
 
     private static void runWithoutPayee(
-            Topology original, int feedRetentionSeconds, int neighborCount, Consumer<BackupScript> steps) {
+            Topology original,
+            int feedRetentionSeconds,
+            int neighborCount,
+            ShardSettings settings,
+            Consumer<BackupScript> steps) {
         Topology topology = SimulatedBackupAgent.addBackups(
                 FeedConsumer.enableFeeds(original, feedRetentionSeconds), RETENTION_SECONDS);
-        TransferScript.runWithNeighbors(topology, neighborCount, ShardSettings.DEFAULT, transfers -> {
+        TransferScript.runWithNeighbors(topology, neighborCount, settings, transfers -> {
             BackupScript backups = new BackupScript(transfers);
             backups.agents.forEach(SimulatedBackupAgent::start);
             steps.accept(backups);

@@ -60,6 +60,27 @@ class TimeJumpTest {
         });
     }
 
+    /** To that node, the wall clocks of all regions seem to have stepped forward. */
+    @Test
+    void acceptsWallTimeDuringSuspensionOfOneNode() {
+        BackupHistoryTest.runWithoutChecker((script, agent) -> {
+            script.initializeCustomer();
+            BackupHistoryTest.awaitNewRestorePoint(script, agent);
+            Machine machine = script.getNode(EU, 2).machine;
+            long monotonicNanos = machine.clock.getMonotonicNanos();
+            machine.pause();
+            script.write(EU, "key", "new");
+            script.runForMillis(10_000);
+            long wallTime = getWallTime(script);
+            script.runForMillis(10_000);
+            machine.clock.rewindMonotonicClock(monotonicNanos);
+            machine.resume();
+            script.runForMillis(10_000);
+
+            assertThat(readValues(script, agent, wallTime)).containsExactly("new");
+        });
+    }
+
     private static long getWallTime(FaultScript script) {
         return MILLISECONDS.toMicros(ExpirySteps.getWallMillis(script));
     }
