@@ -39,3 +39,33 @@ a group to another region. That region's links then carried 84% plus heartbeats 
 **Cost.** A checkpoint needs 8 MiB more. Fewer erasures fit into a log, because they now write receipts too. A shard takes 16 MiB at its first change instead of its first checkpoint.
 
 **Limit.** The check reserves nothing. If another writer fills the disk during a step of more than 8 MiB, the pipeline can still stall.
+
+## Background work used up the reserve of purges
+
+**Found by** the simulator, in about one of 60 seeds that fill the disks. A reviewing model suspected the count of spares for values of 4 MiB.
+
+**Symptom.** An erasure stayed `erasing`, because a step had stalled the store's pipeline.
+
+| Cause | Fix |
+|---|---|
+| Estimates divided bytes by the segment size. But a segment holds only three values of 4 MiB, and a larger item than a segment enlarges its file. | `AppendEstimate` also has the largest item. |
+| A checkpoint's estimate omitted a placement that had not changed. A merge's omitted its descriptor, and the record that ends its step. | They count. |
+| The cleaner's estimate had only the live bytes. It also rewrites descriptors in other segments, and merges up to 256 KiB per customer. | Without free space it measures those descriptors first, and merges nothing. |
+| A purge stalled while the cleaner held the reserve, so the cleaner could not return it. | The purge waits for that segment. |
+| With small segments, the tombstones of one erasure exceeded half a segment. | The reserve holds four of the largest descriptor. It is unchanged at the default size. |
+
+**Test.** `FullDiskPurgeTest`; four of its six cases failed. The fixes were tested together.
+
+**Cost.** Near a full disk, a checkpoint of large values waits for up to twice its size. A purge can wait for the cleaning of one segment.
+
+**Limit.** No spare holds a tombstone above the segment size, so the simulator still enlarges the disks in that case. It needs a drawn segment size: the default is 16 MiB.
+
+## A full node that was behind blocked erasures
+
+**Found by** the simulator.
+
+**Cause.** Such a node gets the tombstone by a copy, and requested no copy without capacity. A change of leader sufficed to put it behind.
+
+**Fix.** It requests the tombstone anyway. A full node begins no import with records, except for a repair, since the customer may have returned.
+
+**Test.** `FullDiskErasureTest.erasureFinishesWhileFullFollowerIsBehind`. The simulator's exemption for a lagging replica is gone.

@@ -7,5 +7,4 @@ for a transaction's results, so it tried each subset of those adds at each later
 and finds a valid order (`HistoryCheckerTest.checksScanAfterManyUnknownAdds` fails without it). Pruning can only discard orders, so the checker accepts no history that it refused before.
 
 **Extents above the segment size.** Seed 1000038 did not finish an erasure on full disks. It draws extents of 4,623 bytes and segments of 4,096. A checkpoint counted on two spare segments, but its
-extent needed a file of 5,480 bytes, so the store stalled, purges included. By default a segment has 16 MiB, and a stored value at most 15. With such settings, the phase now enlarges the disks after 10 s,
-so it no longer checks those seeds' erasures on full disks. The store is unchanged. A value above a drawn segment size could stall it likewise; that may explain two earlier failures of this phase, which were not diagnosed.
+extent needed a file of 5,480 bytes, so the store stalled, purges included. By default a segment has 16 MiB, and a stored value at most 15. This was a fault of the store, which [now counts such files](erasures-on-full-disks.md#background-work-used-up-the-reserve-of-purges).

@@ -30,6 +30,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public void requestTombstone(Partition partition, Digest digest, long minSequence) {
+        shard.getComponents().catchUp.requestTombstone(partition, digest, minSequence);
+    }
+
+    @Override
     public void requestMerge(Partition partition, RemoteReplica leader) {
         shard.getComponents().catchUp.requestMerge(partition, leader, _ -> {});
     }

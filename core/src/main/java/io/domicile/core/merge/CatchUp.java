@@ -44,12 +44,23 @@ public final class CatchUp {
         merges = new MergeQueue(context, checkpointer, storeScheduler, this::createMerge);
     }
 
-    /** Asks a random reachable peer, since either may be the one that has the customer. */
     public void requestCopy(Partition partition, Digest digest, long minSequence) {
+        if (context.health().hasCapacity()) {
+            requestFromRandomPeer(partition, digest, minSequence);
+        }
+    }
+
+    /** A tombstone fits into the store's reserve of purges, so it needs no capacity. */
+    public void requestTombstone(Partition partition, Digest digest, long minSequence) {
+        requestFromRandomPeer(partition, digest, minSequence);
+    }
+
+    /** Either reachable peer may be the one that has the customer. */
+    private void requestFromRandomPeer(Partition partition, Digest digest, long minSequence) {
         List<RemoteReplica> peers = partition.getReplicas().getListedOthers().stream()
                 .filter(RemoteReplica::isReachable)
                 .toList();
-        if (!peers.isEmpty() && context.health().hasCapacity()) {
+        if (!peers.isEmpty()) {
             RemoteReplica peer = peers.get(context.random().nextInt(peers.size()));
             getWindow(partition).request(digest, minSequence, peer);
         }

@@ -255,13 +255,21 @@ final class CopyReceiver {
                 && partition.getApplier().beginDeltaImport(digest, base);
     }
 
+    /** On a full disk, only a tombstone or a repair may begin. A customer whose tombstone was requested can have returned since. */
+    private boolean hasSpaceFor(Digest digest, CustomerChunk firstChunk, RecordStore.SortedMutations mutations) {
+        return (firstChunk.hasHeader() && mutations.getSizeBytes() == 0)
+                || health.hasCapacity()
+                || store.isCustomerDamaged(digest);
+    }
+
     /** Returns false if a tombstone covers the rest of the customer. */
     private boolean importPart(InFlightRequest sent, CustomerChunk chunk, RecordStore.SortedMutations mutations) {
         Digest digest = RequestedCustomers.getDigest(sent.request(), answeredCount);
         repair.recordAnswer(
                 partition, sent.peer(), digest, RequestedCustomers.getSequence(sent.request(), answeredCount), chunk);
         boolean accepted = !chunk.getUnavailable()
-                && (digest.equals(importing) || beginImport(digest, sent.request(), chunk))
+                && (digest.equals(importing)
+                        || (hasSpaceFor(digest, chunk, mutations) && beginImport(digest, sent.request(), chunk)))
                 && partition.getApplier().addToImport(digest, mutations);
         importing = accepted && !chunk.hasHeader() ? digest : null;
         if (importing == null) {

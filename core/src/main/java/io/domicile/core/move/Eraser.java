@@ -202,7 +202,7 @@ final class Eraser {
                 return true;
             }
             if (!job.request.getPurge()) {
-                partition.requestCopy(job.getDigest(), sequence);
+                partition.requestTombstone(job.getDigest(), sequence);
             }
             job.deadlineMillis = nowMillis + COPY_DELAY_MILLIS;
         }

@@ -306,6 +306,10 @@ public final class Partition {
         listener.requestCopy(this, digest, minSequence);
     }
 
+    public void requestTombstone(Digest digest, long minSequence) {
+        listener.requestTombstone(this, digest, minSequence);
+    }
+
     /** Asks for copies of the customers whose gaps have stayed open. */
     public void fillGaps() {
         applier.applyRestoredChanges();

@@ -9,6 +9,9 @@ public interface PartitionListener {
     /** This replica needs the customer at {@code minSequence} or later, and no log is delivering it. */
     void requestCopy(Partition partition, Digest digest, long minSequence);
 
+    /** Like {@link #requestCopy}, but also on a full disk, where only a copy without records is installed. */
+    void requestTombstone(Partition partition, Digest digest, long minSequence);
+
     void requestMerge(Partition partition, RemoteReplica leader);
 
     boolean isMerging(Partition partition);

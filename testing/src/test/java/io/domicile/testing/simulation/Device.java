@@ -83,7 +83,8 @@ final class Device {
     }
 
     boolean containsMarker(Customer customer) {
-        return (writtenCustomerMask & customer.getMask()) != 0
+        return Markers.hasMarkers(customer.index())
+                && (writtenCustomerMask & customer.getMask()) != 0
                 && disk.containsBytes(Markers.getSearchPattern(customer.index()));
     }
 

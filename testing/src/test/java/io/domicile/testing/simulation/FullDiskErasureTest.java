@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
@@ -14,6 +15,7 @@ import io.domicile.storage.wal.LogSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +107,22 @@ class FullDiskErasureTest {
             script.runForMillis(20_000);
 
             assertThat(script.sumCounters(EU, "moves_done")).isOne();
+        });
+    }
+
+    @Test
+    void erasureFinishesWhileFullFollowerIsBehind() {
+        FaultScript.run(FaultScript.createSettings(4_000, 50_000), script -> {
+            SimulatedNode follower = script.getNode(EU, 2);
+            script.runForMillis(2_000);
+            follower.getDevice().disk.setCapacityBytes(0);
+            script.runForMillis(2_000);
+            IntStream.range(0, 100).forEach(index -> script.write(EU, "key/" + index, "v".repeat(1_000)));
+
+            Response response = script.await(startErasure(script, script.customer));
+
+            script.waitForMove(MoveId.parse(response.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
+            assertThat(follower.findShard(0).store.hasCapacity()).isFalse();
         });
     }
 

@@ -31,6 +31,11 @@ final class Markers {
 
     private Markers() {}
 
+    /** Returns whether a marker can name the customer. Scripts with many neighbors write none for the later ones. */
+    static boolean hasMarkers(int customerIndex) {
+        return customerIndex < STEMS.size();
+    }
+
     static String createIdMarker(int customerIndex) {
         return getStem(customerIndex) + ID;
     }

@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Empty;
-import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.LegalHold;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Operation;
@@ -16,6 +16,8 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.Transaction;
+import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.Segment;
 import io.domicile.testing.simulation.Environment.TraceLevel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,15 +120,8 @@ final class ProgressPhases {
         }
         environment.events.runForMillis(random.nextInt(MAX_FULL_MILLIS_BEFORE_ERASURE));
         int jurisdiction = getOwner(customer);
-        int home = cluster.monitor
-                .getTracker(customer)
-                .getLatestHeader(jurisdiction)
-                .getPlacement()
-                .getHome();
         environment.events.scheduleMillis(TIMEOUT_MILLIS / 3, () -> {
-            if (hasLaggingReplica(jurisdiction, (home + 1) % Topology.REGION_COUNT, customer)
-                    || exceedsPurgeReserve(jurisdiction, customer)
-                    || hasExtentsAboveSegmentSize()) {
+            if (exceedsSegment(jurisdiction, customer)) {
                 environment.addCount("progress.disks_enlarged", 1);
                 cluster.listNodes(jurisdiction)
                         .forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
@@ -135,34 +130,11 @@ final class ProgressPhases {
         awaitMove("erasure_on_full_disks", customer, StartMove.newBuilder());
     }
 
-    /**
-     * An erasure may wait for a full node that is behind, as it is once the two others have freed space and log ticks. The lag in
-     * the group of {@code otherHome} shows that, because the erasure has no entry there.
-     */
-    private boolean hasLaggingReplica(int jurisdiction, int otherHome, Customer customer) {
-        int partition = cluster.maps.getTopology().getPartition(customer.digest());
-        List<GroupStatus> groups = cluster.listNodes(jurisdiction).stream()
-                .flatMap(node -> node.getShards().stream())
-                .flatMap(shard -> shard.getStatus().getGroupsList().stream())
-                .filter(group -> group.getPartition() == partition && group.getHome() == otherHome)
-                .toList();
-        long appliedIndex =
-                groups.stream().mapToLong(GroupStatus::getAppliedIndex).max().orElseThrow();
-        return groups.stream().anyMatch(group -> group.getLastIndex() < appliedIndex);
-    }
-
-    /** A store keeps half a segment for tombstones. That is 8 MiB by default, but one header can exceed it with a drawn segment size. */
-    private boolean exceedsPurgeReserve(int jurisdiction, Customer customer) {
-        return cluster.monitor
-                        .getTracker(customer)
-                        .getLatestHeader(jurisdiction)
-                        .getSerializedSize()
-                > cluster.storeSettings.segmentBytes() / 2;
-    }
-
-    /** Such an extent needs a file of its own, which no spare provides. By default, a segment holds 64 extents. */
-    private boolean hasExtentsAboveSegmentSize() {
-        return cluster.storeSettings.extentBytes() > cluster.storeSettings.segmentBytes();
+    /** No spare holds a descriptor above a segment's capacity. That is 16 MiB by default, but a header can exceed a drawn one. */
+    private boolean exceedsSegment(int jurisdiction, Customer customer) {
+        CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+        return Descriptor.REMOVAL_BYTES + header.getSerializedSize()
+                > Segment.computeCapacityBytes(cluster.storeSettings.segmentBytes());
     }
 
     /** A drawn chunk size can limit the feed to one change per round trip, so that its lag would grow without any bug. */

@@ -2,6 +2,7 @@ package io.domicile.storage.segment.file;
 
 import io.domicile.storage.disk.Disk;
 import io.domicile.storage.segment.format.Descriptor;
+import io.domicile.storage.segment.format.Segment;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -10,17 +11,26 @@ public final class DiskSpace {
     /** Kept free for the cleaner and for the checkpoints of erasures, which release space. */
     private static final int RESERVED_SEGMENT_COUNT = 3;
 
+    /** The reserve of purges has room for this many of the largest descriptor, since an erasure changes its header several times. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 4;
+
     private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Disk disk;
     private final SegmentFiles files;
     private final long segmentBytes;
+
+    /** The room for extents and descriptors in an empty segment. */
+    private final long capacityBytes;
+
     private final LongSupplier nanoClock;
     private volatile long usableBytes;
     private volatile long spareBytes;
 
     /** What the removal of all customers would append. */
     private volatile long removalBytes;
+
+    private volatile long maxDescriptorBytes;
 
     /** The argument of the last {@link #hasRoomFor} that measured. */
     private long measuredByteCount;
@@ -37,6 +47,7 @@ public final class DiskSpace {
         this.disk = disk;
         this.files = files;
         this.segmentBytes = segmentBytes;
+        capacityBytes = Segment.computeCapacityBytes(segmentBytes);
         measureSpace();
     }
 
@@ -55,6 +66,15 @@ public final class DiskSpace {
         }
     }
 
+    /** Sizes the reserve of purges. */
+    public void setMaxDescriptorBytes(long byteCount) {
+        long newMaxBytes = Math.min(byteCount, capacityBytes);
+        if (newMaxBytes != maxDescriptorBytes) {
+            maxDescriptorBytes = newMaxBytes;
+            updateRequiredSpareCount();
+        }
+    }
+
     /** Once the commits of purges have filled the other spares, the cleaner needs this one to reclaim them. */
     public void reserveCleaningSpare() {
         hasCleaningSpare = true;
@@ -69,12 +89,16 @@ public final class DiskSpace {
 
     private void updateRequiredSpareCount() {
         files.setRequiredSpareCount(
-                Math.toIntExact(Math.ceilDiv(getPurgeReserveBytes(), segmentBytes)) + (hasCleaningSpare ? 1 : 0));
+                Math.toIntExact(getPurgeReserve().countSegments(0, capacityBytes)) + (hasCleaningSpare ? 1 : 0));
     }
 
     /** Returns the space for the descriptors of erasures, and of a drain, which removes every customer. */
-    public long getPurgeReserveBytes() {
-        return segmentBytes / 2 + removalBytes;
+    public AppendEstimate getPurgeReserve() {
+        return new AppendEstimate(getPurgeReserveBytes(), maxDescriptorBytes);
+    }
+
+    private long getPurgeReserveBytes() {
+        return Math.max(segmentBytes / 2, RESERVED_DESCRIPTOR_COUNT * maxDescriptorBytes) + removalBytes;
     }
 
     public boolean hasRoomFor(long byteCount) {
@@ -106,15 +130,33 @@ public final class DiskSpace {
     }
 
     private long computeRequiredBytes(long byteCount) {
-        return byteCount + RESERVED_SEGMENT_COUNT * segmentBytes + removalBytes - spareBytes;
+        return byteCount
+                + RESERVED_SEGMENT_COUNT * segmentBytes
+                + getPurgeReserveBytes()
+                - segmentBytes / 2
+                - spareBytes;
     }
 
-    /**
-     * Returns whether the spares and the disk have segments for {@code byteCount}. Otherwise the caller waits for {@link
-     * #hasAwaitedSpace}. No step may be in progress.
-     */
-    public boolean checkSegmentSpace(long byteCount) {
-        long requiredBytes = (Math.ceilDiv(byteCount, segmentBytes) - files.getSpareCount()) * segmentBytes;
+    /** Returns how many more spares {@code appends} need. The result can be negative. */
+    public long countMissingSpares(AppendEstimate appends, long freeHeadBytes) {
+        return appends.countSegments(freeHeadBytes, capacityBytes) - files.getSpareCount();
+    }
+
+    /** Returns whether {@code appends} fit into one empty segment. */
+    public boolean fitsSegment(AppendEstimate appends) {
+        return appends.byteCount() <= capacityBytes;
+    }
+
+    /** Like {@link #checkFreeBytes}, for what {@code appends} need beyond the spares. */
+    public boolean checkSegmentSpace(AppendEstimate appends, long freeHeadBytes) {
+        // An item above the capacity enlarges its file, which no spare pays for.
+        long enlargementBytes = appends.maxItemBytes() > capacityBytes ? appends.byteCount() : 0;
+        return checkFreeBytes(
+                Math.max(0, countMissingSpares(appends, freeHeadBytes)) * segmentBytes + enlargementBytes);
+    }
+
+    /** Returns whether the disk has {@code requiredBytes}. Otherwise the caller waits for {@link #hasAwaitedSpace}. No step may be in progress. */
+    public boolean checkFreeBytes(long requiredBytes) {
         if (requiredBytes <= 0 || queryUsableBytes() >= requiredBytes) {
             return true;
         }
@@ -122,7 +164,7 @@ public final class DiskSpace {
         return false;
     }
 
-    /** Returns whether a {@link #checkSegmentSpace} that failed since {@link #clearAwaitedSpace} would succeed now. */
+    /** Returns whether a {@link #checkFreeBytes} that failed since {@link #clearAwaitedSpace} would succeed now. */
     public boolean hasAwaitedSpace() {
         return awaitedBytes != Long.MAX_VALUE && queryUsableBytes() >= awaitedBytes;
     }

@@ -205,7 +205,7 @@ public final class SegmentFiles implements AutoCloseable {
         requiredSpareCount = count;
     }
 
-    /** Returns how many spares hold the {@linkplain DiskSpace#getPurgeReserveBytes reserve of purges}. Any thread may call it. */
+    /** Returns how many spares hold the {@linkplain DiskSpace#getPurgeReserve reserve of purges}. Any thread may call it. */
     public int getRequiredSpareCount() {
         return requiredSpareCount;
     }

@@ -55,6 +55,7 @@ public final class SegmentLog {
     private @Nullable Segment head;
     private volatile long nextSegmentId;
     private volatile long liveBytes;
+    private volatile int maxDescriptorBytes;
     private volatile long commitNumber;
     private volatile long minNextCommitNumber;
     private volatile long purgedSegmentId;
@@ -101,6 +102,11 @@ public final class SegmentLog {
     /** Returns a lower bound of the segment id of every later append. Any thread may call it. */
     public long getHeadId() {
         return nextSegmentId - 1;
+    }
+
+    /** Returns the size of the largest descriptor that was appended since the open. Any thread may call it. */
+    public int getMaxDescriptorBytes() {
+        return maxDescriptorBytes;
     }
 
     public int getFreeHeadBytes() {
@@ -172,6 +178,9 @@ public final class SegmentLog {
     /** Appends the descriptor that supersedes the one at {@code previousAddress}, and returns its address. */
     public long appendDescriptor(Descriptor descriptor, long previousAddress) {
         int lengthBytes = descriptor.computeLengthBytes();
+        if (lengthBytes > maxDescriptorBytes) {
+            maxDescriptorBytes = lengthBytes;
+        }
         AppendBatch batch = prepareBatch(lengthBytes);
         batch.addEntry(lengthBytes, descriptor::writeTo);
         long address = Address.pack(false, batch.segment.slot, batch.segment.footerStart, lengthBytes);

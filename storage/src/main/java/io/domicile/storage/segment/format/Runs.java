@@ -40,6 +40,15 @@ public final class Runs {
         return sumBytes(extents, 0, extents.length);
     }
 
+    /** Returns the length of the largest extent in the range, or 0. */
+    public static int findMaxBytes(long[] extents, int fromIndex, int toIndex) {
+        int maxBytes = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            maxBytes = Math.max(maxBytes, Address.getLength(extents[index]));
+        }
+        return maxBytes;
+    }
+
     public static long[] replaceRange(long[] extents, int fromIndex, int toIndex, long[] replacement) {
         int length = extents.length - (toIndex - fromIndex) + replacement.length;
         if (length == 0) {

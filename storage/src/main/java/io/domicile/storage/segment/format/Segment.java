@@ -30,6 +30,11 @@ public final class Segment {
     /** Extents of imports and merges that no descriptor lists yet, which the cleaner therefore cannot move. */
     public int pinCount;
 
+    /** The size of the descriptors in other segments that an evacuation rewrites, and the {@link #liveEntryCount} when it was measured. */
+    public long outsideDescriptorBytes;
+
+    public int measuredEntryCount;
+
     public Segment(int slot, long id, int sizeBytes, int dataEnd, int footerStart) {
         this.slot = slot;
         this.id = id;
@@ -37,6 +42,11 @@ public final class Segment {
         this.dataEnd = dataEnd;
         this.footerStart = footerStart;
         this.committedBounds = new Bounds(dataEnd, footerStart);
+    }
+
+    /** Returns the {@link #getFreeBytes} of a segment of {@code sizeBytes} that has only its header. */
+    public static int computeCapacityBytes(int sizeBytes) {
+        return sizeBytes - HEADER_BYTES - FooterParity.getReservedBytes(sizeBytes);
     }
 
     public void writeHeader(byte[] target, int offset) {

@@ -249,6 +249,15 @@ public final class ChangeBuffer {
                 + (pending == null ? 0 : pending.memtable.getEncodedBytes() + pending.getImageBytes());
     }
 
+    /** Returns an upper bound of the size of each pending record of the customer. */
+    public long estimateMaxRecordBytes(Customer customer) {
+        long nodeBytes = Math.min(customer.getUnsortedBytes(), (long) MAX_NODE_PAGES * maxPageBytes);
+        Changes pending = customer.pending;
+        return pending == null
+                ? nodeBytes
+                : Math.max(nodeBytes, Math.max(pending.memtable.getMaxRecordBytes(), pending.getImageBytes()));
+    }
+
     /** Returns the approximate size of the customer's records in all layers that no newer one hides. */
     public static long estimateRecordBytes(Customer customer) {
         long byteCount = customer.getUnsortedBytes();
@@ -269,9 +278,11 @@ public final class ChangeBuffer {
 
     /** Returns the approximate size of the descriptor that a checkpoint writes for the customer. */
     public static long estimateDescriptorBytes(Customer customer) {
-        return CHANGES_OVERHEAD_BYTES
+        long changedBytes = CHANGES_OVERHEAD_BYTES
                 + (long) Long.BYTES * customer.extents.length
                 + (customer.pending == null ? 0 : customer.pending.placementBytes);
+        // A placement that has not changed is written again.
+        return Math.max(changedBytes, customer.descriptor == Address.NONE ? 0 : Address.getLength(customer.descriptor));
     }
 
     public Mark createMark() {

@@ -1,10 +1,12 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
 import io.domicile.storage.segment.index.CustomerCursor;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
@@ -39,8 +41,8 @@ public final class CheckpointJob implements Job {
     /** The spill requests up to the last flush, or -1 before that. Loading a removed customer can add one. */
     private long awaitedSpillCount = -1;
 
-    /** The disk has space for {@link #waitingCustomer}, but the spares do not. */
-    private boolean needsSpare;
+    /** The spares that {@link #waitingCustomer} lacks, although the disk has space for them. */
+    private long missingSpareCount;
 
     /** An allocation that fails despite free space is not repeated, since it would fail again at once. */
     private boolean hasFailedAllocation;
@@ -97,7 +99,12 @@ public final class CheckpointJob implements Job {
         if (committed) {
             return planCommit(request);
         }
-        needsSpare = false;
+        if (request.eraser != null && cleaner.usesPurgeReserve()) {
+            // A stall of this purge would keep the cleaner from returning that space.
+            cleaner.expediteSegment();
+            return null;
+        }
+        missingSpareCount = 0;
         CustomerCursor customers = request.eraser == null ? limitToFreeSpace(request.customers) : request.customers;
         int batchBytes = storage.settings().stepBytes();
         List<Changes> batch =
@@ -110,7 +117,7 @@ public final class CheckpointJob implements Job {
             return () -> flusher.writeChanges(batch);
         }
         if (waitingCustomer != null) {
-            return needsSpare ? this::allocateSpare : null;
+            return missingSpareCount > 0 ? this::allocateSpares : null;
         }
         if (request.customers.hasNext()) {
             return Step.EMPTY;
@@ -129,8 +136,10 @@ public final class CheckpointJob implements Job {
         return planCommit(request);
     }
 
-    private Runnable allocateSpare() {
-        boolean isAllocated = storage.log().allocateSpare();
+    /** Between two steps, the cleaner would delete some of them as surplus. */
+    private Runnable allocateSpares() {
+        boolean isAllocated = LongStream.range(0, missingSpareCount)
+                .allMatch(_ -> storage.log().allocateSpare());
         return () -> hasFailedAllocation = !isAllocated;
     }
 
@@ -144,8 +153,8 @@ public final class CheckpointJob implements Job {
     /** Returns the customers up to the first one with whom the step would take the space of purges or of the cleaner. */
     private CustomerCursor limitToFreeSpace(CustomerCursor customers) {
         return new CustomerCursor() {
-            private long plannedBytes = cleaner.getRemainingBytes();
-            private long nextBytes;
+            private AppendEstimate plannedAppends = cleaner.estimateRemainingAppends();
+            private AppendEstimate nextAppends = AppendEstimate.NONE;
 
             @Override
             public boolean hasNext() {
@@ -155,21 +164,22 @@ public final class CheckpointJob implements Job {
                     }
                     waitingCustomer = customers.loadNext();
                 }
-                nextBytes = waitingCustomer == null ? 0 : flusher.estimateOutputBytes(waitingCustomer);
-                if (nextBytes == 0) {
+                nextAppends = waitingCustomer == null ? AppendEstimate.NONE : flusher.estimateOutput(waitingCustomer);
+                AppendEstimate appends = plannedAppends.addEstimate(nextAppends);
+                if (nextAppends.byteCount() == 0) {
                     return true;
-                } else if (!storage.canAppendBesidePurges(plannedBytes + nextBytes)) {
+                } else if (!storage.canAppendBesidePurges(appends)) {
                     return false;
                 }
-                needsSpare = !hasFailedAllocation && storage.needsSpareFor(plannedBytes + nextBytes);
-                return !needsSpare;
+                missingSpareCount = hasFailedAllocation ? 0 : storage.countMissingSpares(appends);
+                return missingSpareCount == 0;
             }
 
             @Override
             public @Nullable Customer loadNext() {
                 Customer customer = waitingCustomer;
                 waitingCustomer = null;
-                plannedBytes += nextBytes;
+                plannedAppends = plannedAppends.addEstimate(nextAppends);
                 return customer;
             }
         };

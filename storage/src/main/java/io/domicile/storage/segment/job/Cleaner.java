@@ -4,6 +4,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.storage.disk.DiskFile;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.Scheduler;
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.StaleRange;
@@ -54,6 +55,12 @@ public final class Cleaner implements Job {
 
         /** If the footer is damaged, the customers that may refer to the segment and are not in {@link #digests} yet. */
         Iterator<Digest> unsearchedDigests = Collections.emptyIterator();
+
+        /** On a disk without room, the customers whose descriptors have yet to be added to the estimate of the evacuation. */
+        Iterator<Digest> unmeasuredDigests = Collections.emptyIterator();
+
+        /** Whether the next step may merge small runs, which can write far more than the segment's live bytes. */
+        boolean mayMerge;
 
         /** The segment's bytes, if its file may be reused without zeroing them. */
         @Nullable
@@ -118,9 +125,16 @@ public final class Cleaner implements Job {
         }
     }
 
-    /** Returns the live bytes that the cleaner has yet to copy before it releases a segment. */
-    long getRemainingBytes() {
-        return current == null ? 0 : current.segment.liveBytes;
+    /** Returns what the cleaner has yet to write before it releases a segment. */
+    AppendEstimate estimateRemainingAppends() {
+        return current == null
+                ? AppendEstimate.NONE
+                : estimateEvacuation(current.segment, current.segment.outsideDescriptorBytes);
+    }
+
+    /** Returns whether a part of the reserve of purges is unavailable until the current segment is released. */
+    boolean usesPurgeReserve() {
+        return current != null && !storage.canAppendBesidePurges(estimateRemainingAppends());
     }
 
     /** Speeds up the work on the current segment, because another job waits for it. */
@@ -176,13 +190,17 @@ public final class Cleaner implements Job {
             sparseSegment = policy.selectVictimOnFullDisk(this::canEvacuate);
         }
         Segment sweptSegment = storage.erasures().hasRanges() ? null : policy.selectSweepVictim(index);
-        if (sweptSegment != null && storage.canAppendBesidePurges(sweptSegment.liveBytes)) {
+        if (sweptSegment != null && storage.canAppendBesidePurges(estimateEvacuation(sweptSegment))) {
             return sweptSegment;
         }
         return sparseSegment != null ? sparseSegment : damage.findSegmentToRewrite(storage.log());
     }
 
     private Step planVictimStep(Victim victim, int stepBytes) {
+        if (victim.unmeasuredDigests.hasNext()) {
+            measureDescriptors(victim);
+            return Step.EMPTY;
+        }
         if (victim.digestsToFlush.isEmpty() && victim.unsearchedDigests.hasNext()) {
             searchIndex(victim);
         }
@@ -211,7 +229,28 @@ public final class Cleaner implements Job {
         }
         victim.dropsRemovals = victim.segment.equals(storage.log().findOldestSegment())
                 && !storage.erasures().hasRanges();
+        victim.mayMerge = storage.space()
+                .hadRoomFor((long) victim.customers.size() * storage.settings().extentBytes());
         return () -> evacuateCustomers(victim, stepBytes);
+    }
+
+    /** Measures the next descriptors that the evacuation would rewrite, and abandons it before its first append if they do not fit. */
+    private void measureDescriptors(Victim victim) {
+        Segment segment = victim.segment;
+        for (long count = 0;
+                count < storage.settings().getStepVisitCount() && victim.unmeasuredDigests.hasNext();
+                count++) {
+            Customer customer = index.find(victim.unmeasuredDigests.next());
+            if (customer != null
+                    && containsSlot(customer.extents, segment.slot)
+                    && Address.getSlot(customer.descriptor) != segment.slot) {
+                segment.outsideDescriptorBytes += Address.getLength(customer.descriptor);
+            }
+        }
+        segment.measuredEntryCount = segment.liveEntryCount;
+        if (!victim.unmeasuredDigests.hasNext() && !canEvacuate(segment)) {
+            current = null;
+        }
     }
 
     private CustomerCursor drainCustomers(Queue<Digest> digests) {
@@ -228,9 +267,21 @@ public final class Cleaner implements Job {
         };
     }
 
-    /** An evacuation may use the space of purges, since it releases a whole segment. */
+    /** An evacuation may use the space of purges if it writes no more than the one segment that it releases. */
     private boolean canEvacuate(Segment segment) {
-        return storage.canAppend(segment.liveBytes);
+        AppendEstimate appends = estimateEvacuation(segment);
+        return storage.space().fitsSegment(appends)
+                ? storage.canAppend(appends)
+                : storage.canAppendBesidePurges(appends);
+    }
+
+    private static AppendEstimate estimateEvacuation(Segment segment) {
+        return estimateEvacuation(
+                segment, segment.measuredEntryCount == segment.liveEntryCount ? segment.outsideDescriptorBytes : 0);
+    }
+
+    private static AppendEstimate estimateEvacuation(Segment segment, long descriptorBytes) {
+        return new AppendEstimate(Storage.addOverhead(segment.liveBytes) + descriptorBytes, segment.liveBytes);
     }
 
     private void prefetchIndexEntries(Iterator<Digest> digests) {
@@ -258,6 +309,10 @@ public final class Cleaner implements Job {
         storage.log().sealSegment(segment);
         current = new Victim(segment, digests, false);
         int segmentBytes = storage.settings().segmentBytes();
+        segment.outsideDescriptorBytes = 0;
+        if (!storage.space().hadRoomFor(segmentBytes)) {
+            current.unmeasuredDigests = digests.iterator();
+        }
         // The unused range of the newest segment may still hold stale extents, which a new range would not list.
         if (segment.id < storage.log().getHeadId()
                 && segment.sizeBytes == segmentBytes
@@ -349,7 +404,8 @@ public final class Cleaner implements Job {
             segment.countDescriptor(customer.descriptor, -1);
             return () -> customer.descriptor = Address.NONE;
         }
-        Runnable mergePublication = merger.tryMergeOutOfSlot(customer, descriptor, segment.slot);
+        Runnable mergePublication =
+                victim.mayMerge ? merger.tryMergeOutOfSlot(customer, descriptor, segment.slot) : null;
         storage.stepReader().releaseBlocks();
         if (mergePublication != null) {
             return mergePublication;

@@ -4,6 +4,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Descriptor;
 import io.domicile.storage.segment.format.Runs;
@@ -97,22 +98,24 @@ public final class Flusher {
         return batch;
     }
 
-    /** Returns about how much the customer's pending changes can append, or 0 if they only erase or remove it. */
-    long estimateOutputBytes(Customer customer) {
+    /** Returns about how much the customer's pending changes can append, or nothing if they only erase or remove it. */
+    AppendEstimate estimateOutput(Customer customer) {
         if (!customer.hasPendingChanges()) {
-            return 0;
+            return AppendEstimate.NONE;
         }
         long recordBytes = ChangeBuffer.estimatePendingBytes(customer);
         boolean isCleared = customer.pending != null && customer.pending.cleared;
         if (isCleared && recordBytes == 0) {
-            return 0;
+            return AppendEstimate.NONE;
         }
+        long maxRecordBytes = buffer.estimateMaxRecordBytes(customer);
         if (!isCleared && recordBytes > 0) {
             long mergedBytes =
                     Math.min(recordBytes + Runs.sumBytes(customer.extents), computeMaxInputBytes(recordBytes));
             recordBytes = Math.max(recordBytes, mergedBytes);
+            maxRecordBytes = Math.max(maxRecordBytes, Runs.findMaxBytes(customer.extents, 0, customer.extents.length));
         }
-        return recordBytes + ChangeBuffer.estimateDescriptorBytes(customer);
+        return storage.estimateRun(recordBytes, maxRecordBytes, ChangeBuffer.estimateDescriptorBytes(customer));
     }
 
     /** Writes frozen changes, in a step. */

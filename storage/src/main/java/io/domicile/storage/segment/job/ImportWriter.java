@@ -1,6 +1,7 @@
 package io.domicile.storage.segment.job;
 
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.index.ChangeBuffer;
 import io.domicile.storage.segment.index.Changes;
 import io.domicile.storage.segment.index.Customer;
@@ -121,19 +122,19 @@ public final class ImportWriter implements Job {
 
     /** The customers up to the first one with whom the step would take the space of purges or of the cleaner. */
     private final class FittingCustomers implements CustomerCursor {
-        private long plannedBytes = cleaner.getRemainingBytes();
-        private long nextBytes;
+        private AppendEstimate plannedAppends = cleaner.estimateRemainingAppends();
+        private AppendEstimate nextAppends = AppendEstimate.NONE;
 
         @Override
         public boolean hasNext() {
             Customer next = customers.peek();
-            nextBytes = next == null ? 0 : flusher.estimateOutputBytes(next);
-            return next != null && storage.canAppendBesidePurges(plannedBytes + nextBytes);
+            nextAppends = next == null ? AppendEstimate.NONE : flusher.estimateOutput(next);
+            return next != null && storage.canAppendBesidePurges(plannedAppends.addEstimate(nextAppends));
         }
 
         @Override
         public Customer loadNext() {
-            plannedBytes += nextBytes;
+            plannedAppends = plannedAppends.addEstimate(nextAppends);
             return takeCustomer();
         }
     }

@@ -2,6 +2,7 @@ package io.domicile.storage.segment.job;
 
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.schedule.BackgroundWork;
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.file.CorruptDataException;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Descriptor;
@@ -30,6 +31,8 @@ public final class Merger implements Job {
         final int fromIndex;
         final int toIndex;
         final long initialShadowedBytes;
+        final long inputBytes;
+        final int maxExtentBytes;
 
         /** Null once the output is complete. */
         byte @Nullable [] resumeKey = MergingCursor.MIN_KEY;
@@ -44,6 +47,8 @@ public final class Merger implements Job {
             this.fromIndex = fromIndex;
             this.toIndex = toIndex;
             this.initialShadowedBytes = customer.getShadowedBytes();
+            inputBytes = Runs.sumBytes(customer.extents, fromIndex, toIndex);
+            maxExtentBytes = Runs.findMaxBytes(customer.extents, fromIndex, toIndex);
         }
     }
 
@@ -115,7 +120,15 @@ public final class Merger implements Job {
         if (merge == null) {
             return candidates.hasNext() ? Step.EMPTY : null;
         }
-        return storage.canAppendBesidePurges(stepBytes) ? () -> continueMerge(merge, stepBytes) : null;
+        // A step ends after the record that exceeds stepBytes.
+        long outputBytes = Math.min(merge.inputBytes, (long) stepBytes + merge.maxExtentBytes);
+        return storage.canAppendBesidePurges(estimateOutput(merge, outputBytes))
+                ? () -> continueMerge(merge, stepBytes)
+                : null;
+    }
+
+    private AppendEstimate estimateOutput(Merge merge, long outputBytes) {
+        return storage.estimateRun(outputBytes, merge.maxExtentBytes, Address.getLength(merge.customer.descriptor));
     }
 
     private void startNextMerge() {
@@ -173,7 +186,7 @@ public final class Merger implements Job {
                         && merge.fromIndex == 0
                         && merge.toIndex == merge.customer.extents.length
                         && outputBytes < merge.initialShadowedBytes
-                        && storage.canAppendBesidePurges(outputBytes));
+                        && storage.canAppendBesidePurges(estimateOutput(merge, outputBytes)));
     }
 
     private Runnable continueMerge(Merge merge, int stepBytes) {

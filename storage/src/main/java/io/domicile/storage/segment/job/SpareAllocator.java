@@ -35,9 +35,7 @@ public final class SpareAllocator implements Job {
         int spareCount = storage.files().getSpareCount();
         if (spareCount >= updateRequiredCount()
                 || storage.log().getHeadId() == failedHeadId
-                || !storage.space()
-                        .checkSegmentSpace(
-                                (spareCount + 1L) * storage.settings().segmentBytes())) {
+                || !storage.space().checkFreeBytes(storage.settings().segmentBytes())) {
             return null;
         }
         return () -> {
@@ -50,6 +48,7 @@ public final class SpareAllocator implements Job {
 
     private int updateRequiredCount() {
         storage.space().setCustomerCount(index.getEntryCount());
+        storage.space().setMaxDescriptorBytes(storage.log().getMaxDescriptorBytes());
         storage.log().setIndexDepth(index.getTypicalDepth());
         return storage.files().getRequiredSpareCount();
     }

@@ -1,5 +1,6 @@
 package io.domicile.storage.segment.job;
 
+import io.domicile.storage.segment.file.AppendEstimate;
 import io.domicile.storage.segment.file.DiskSpace;
 import io.domicile.storage.segment.file.SalvageReader;
 import io.domicile.storage.segment.file.SegmentFiles;
@@ -38,24 +39,37 @@ public record Storage(
     /** Metadata and padding add about this fraction to the size of records. */
     private static final int OVERHEAD_DIVISOR = 8;
 
-    /** Returns, between steps, whether about {@code byteCount} can be appended without a stall of the pipeline. */
-    boolean canAppend(long byteCount) {
-        return space.checkSegmentSpace(addOverhead(byteCount) - log.getFreeHeadBytes());
+    /** With small blocks, the metadata of one extent can reach this fraction of {@link SegmentStoreSettings#extentBytes}. */
+    private static final int MAX_METADATA_DIVISOR = 4;
+
+    /** Returns, between steps, whether {@code appends} cause no stall of the pipeline. */
+    boolean canAppend(AppendEstimate appends) {
+        return space.checkSegmentSpace(appends, log.getFreeHeadBytes());
     }
 
     /** Like {@link #canAppend}, but leaves the reserve of purges. */
-    boolean canAppendBesidePurges(long byteCount) {
-        return space.checkSegmentSpace(addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes());
+    boolean canAppendBesidePurges(AppendEstimate appends) {
+        return canAppend(appends.addEstimate(space.getPurgeReserve()));
     }
 
     /**
-     * Returns whether a spare must be allocated before {@code byteCount} is appended. Otherwise another writer could take the free space
+     * Returns how many spares must be allocated before {@code appends}. Otherwise another writer could take the free space
      * during the step, which would stall purges too. Only a store that reclaims space when full allocates ahead.
      */
-    boolean needsSpareFor(long byteCount) {
+    long countMissingSpares(AppendEstimate appends) {
         return space.hasCleaningSpare()
-                && addOverhead(byteCount) + space.getPurgeReserveBytes() - log.getFreeHeadBytes()
-                        > (long) files.getSpareCount() * settings.segmentBytes();
+                ? Math.max(
+                        0,
+                        space.countMissingSpares(appends.addEstimate(space.getPurgeReserve()), log.getFreeHeadBytes()))
+                : 0;
+    }
+
+    /** Estimates a run of {@code recordBytes}, none of whose records exceeds {@code maxRecordBytes}, and its descriptor. */
+    AppendEstimate estimateRun(long recordBytes, long maxRecordBytes, long descriptorBytes) {
+        long extentBytes =
+                Math.max(maxRecordBytes, settings.extentBytes()) + settings.extentBytes() / MAX_METADATA_DIVISOR;
+        return new AppendEstimate(addOverhead(recordBytes), extentBytes)
+                .addEstimate(new AppendEstimate(descriptorBytes, descriptorBytes));
     }
 
     public static long addOverhead(long byteCount) {

@@ -27,6 +27,7 @@ public final class Memtable {
 
     private long encodedBytes;
     private long memoryBytes;
+    private int maxRecordBytes;
     private boolean hasUnversionedRecord;
 
     public Memtable(int maxPageBytes) {
@@ -44,6 +45,7 @@ public final class Memtable {
             }
         }
         encodedBytes = source.encodedBytes;
+        maxRecordBytes = source.maxRecordBytes;
         hasUnversionedRecord = source.hasUnversionedRecord;
     }
 
@@ -53,6 +55,7 @@ public final class Memtable {
             pages.addAll(source.pages);
             encodedBytes += source.encodedBytes;
             memoryBytes += source.memoryBytes;
+            maxRecordBytes = Math.max(maxRecordBytes, source.maxRecordBytes);
             hasUnversionedRecord |= source.hasUnversionedRecord;
             return;
         }
@@ -72,6 +75,7 @@ public final class Memtable {
         pages.clear();
         encodedBytes = 0;
         memoryBytes = 0;
+        maxRecordBytes = 0;
         hasUnversionedRecord = false;
     }
 
@@ -79,6 +83,7 @@ public final class Memtable {
     public void putRecord(RecordView mutation) {
         int lengthBytes = EncodedRecord.computeLengthBytes(mutation);
         encodedBytes += lengthBytes;
+        maxRecordBytes = Math.max(maxRecordBytes, lengthBytes);
         hasUnversionedRecord |= mutation.getVersion() == 0;
         if (pages.isEmpty()) {
             addFirstPage(Page.HEADER_BYTES + lengthBytes + Page.SLOT_BYTES).tryPutRecord(-1, mutation);
@@ -139,6 +144,11 @@ public final class Memtable {
 
     public long getEncodedBytes() {
         return encodedBytes;
+    }
+
+    /** Returns an upper bound of the encoded size of each record. */
+    public int getMaxRecordBytes() {
+        return maxRecordBytes;
     }
 
     public long getMemoryBytes() {
