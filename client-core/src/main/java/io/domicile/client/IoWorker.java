@@ -208,6 +208,15 @@ final class IoWorker implements ClientNetwork {
     }
 
     @Override
+    public void startUpload(ShardAddress address, Slice frame) {
+        Connection connection = connections.get(address);
+        if (connection != null) {
+            connection.sendGuarded(frame);
+            connection.flush();
+        }
+    }
+
+    @Override
     public @Nullable String findCertificateError() {
         return tls.findValidityError();
     }

@@ -3,7 +3,6 @@ package io.domicile.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.codec.Slice;
-import io.domicile.testing.KnownBugException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -11,7 +10,6 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's confirmation of residence expires while a slow socket takes one fragment of a large value. */
 class GuardedFragmentTest {
@@ -41,13 +39,13 @@ class GuardedFragmentTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The guard is checked once per fragment", withExceptions = KnownBugException.class)
     void stopsFragmentOnceGuardIsFalse() {
         SlowChannel channel = new SlowChannel();
         channel.freezeTime();
         FrameWriter writer = new FrameWriter(record -> channel.write(Unpooled.copiedBuffer(record)));
         FragmentQueue queue = new FragmentQueue(channel, true, writer, writer::finishRecord);
         AtomicBoolean isConfirmed = new AtomicBoolean(true);
+        queue.enableShortFragments();
         queue.setGuard(isConfirmed::get);
         queue.addFrame(new Slice(), new Slice().wrap(new byte[4 * Frames.FRAGMENT_BYTES]));
         channel.transmitRecord();
@@ -64,7 +62,6 @@ class GuardedFragmentTest {
         channel.transmitRecord();
         channel.finishAndReleaseAll();
         assertThat(confirmedBytes).isPositive();
-        assertThat(lateBytes).as("bytes after the confirmation").isLessThan(Frames.FRAGMENT_BYTES);
-        KnownBugException.checkPromise(() -> assertThat(lateBytes).isLessThanOrEqualTo(MAX_LATE_BYTES));
+        assertThat(lateBytes).as("bytes after the confirmation").isLessThanOrEqualTo(MAX_LATE_BYTES);
     }
 }

@@ -255,7 +255,9 @@ public final class Acceptor {
                         .setClusterSecret(clusterSecret)
                         .setMaps(MapOffer.newBuilder().setHasTrustedReplica(topologySource.hasTrustedReplica()))
                         .build()
-                : startWelcome(hello).build();
+                : startWelcome(hello)
+                        .setAcceptsShortFragments(hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT)
+                        .build();
     }
 
     /** The admission may have delayed the handshake until after a revocation, or after the secret's verification. */

@@ -132,6 +132,16 @@ public final class Connection {
         finishSend();
     }
 
+    /** Like {@link #send(Slice)}, but the guard also covers a frame that exceeds only a short fragment. */
+    public void sendGuarded(Slice bytes) {
+        if (bytes.getLength() > fragments.getFragmentBytes() && bytes.getLength() <= MAX_UNFRAGMENTED_BYTES) {
+            queueFragments(new Slice(), new Slice().wrap(bytes.toByteArray()));
+            finishSend();
+        } else {
+            send(bytes);
+        }
+    }
+
     /** Queues an element of a {@code RequestFrame} or {@code ResponseFrame}. Successive small ones share a frame. */
     public void sendBatched(MessageLite message) {
         sendBatched(new Slice().wrap(message.toByteArray()));
@@ -206,6 +216,10 @@ public final class Connection {
         channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new FrameDecoder(), handshake);
+    }
+
+    void enableShortFragments() {
+        fragments.enableShortFragments();
     }
 
     /** Ends the handshake phase: from now on, frames are delayed and delivered to a listener. */

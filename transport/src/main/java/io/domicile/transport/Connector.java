@@ -118,6 +118,9 @@ public final class Connector {
         Handshake<Connection> handshake = new Handshake<>(loop, hello, expected) {
             @Override
             Connection finishHandshake(Connection connection, Welcome welcome) {
+                if (welcome.getAcceptsShortFragments()) {
+                    connection.enableShortFragments();
+                }
                 connection.activate(this, roundTripMillis, listenerFactory);
                 return connection;
             }

@@ -21,6 +21,7 @@ final class FragmentQueue {
     private final ArrayDeque<QueuedFrame> frames = new ArrayDeque<>(0);
     private final Slice fragment = new Slice();
     private long queuedBytes;
+    private int fragmentBytes = Frames.FRAGMENT_BYTES;
     private boolean isReady;
     private @Nullable BooleanSupplier guard;
 
@@ -36,8 +37,17 @@ final class FragmentQueue {
         this.guard = guard;
     }
 
+    /** A fragment cannot be withdrawn once it has begun, so its size bounds what is sent after the guard has turned false. */
+    void enableShortFragments() {
+        fragmentBytes = Frames.SHORT_FRAGMENT_BYTES;
+    }
+
     boolean hasGuard() {
         return guard != null;
+    }
+
+    int getFragmentBytes() {
+        return fragmentBytes;
     }
 
     boolean isEmpty() {
@@ -70,17 +80,24 @@ final class FragmentQueue {
         queuedBytes = 0;
     }
 
-    /** Writes and flushes one fragment, and returns whether another can follow. Otherwise the queue's turns end. */
+    /** Writes and flushes one fragment, or as many short ones, and returns whether another can follow. Otherwise the queue's turns end. */
     @SuppressWarnings("FutureReturnValueIgnored") // The task has no result.
     boolean sendFragment() {
-        if (guard != null && !frames.isEmpty() && (hasUnwrittenBytes() || !guard.getAsBoolean())) {
+        if (!frames.isEmpty() && mustWaitForGuard()) {
             channel.eventLoop().schedule(this::resumeTurns, GUARD_POLL_MICROS, TimeUnit.MICROSECONDS);
             return false;
         }
-        writeFragment();
-        fragmentListener.run();
+        int remainingCount = Frames.FRAGMENT_BYTES / fragmentBytes;
+        do {
+            writeFragment();
+            fragmentListener.run();
+        } while (--remainingCount > 0 && !frames.isEmpty() && !mustWaitForGuard());
         isReady = !frames.isEmpty() && channel.isWritable();
         return isReady;
+    }
+
+    private boolean mustWaitForGuard() {
+        return guard != null && (hasUnwrittenBytes() || !guard.getAsBoolean());
     }
 
     private void resumeTurns() {
@@ -94,10 +111,10 @@ final class FragmentQueue {
 
     /** Writes about a fragment's worth of bytes. A failed write discards the frames, so the state changes before it. */
     private void writeFragment() {
-        for (int turnBytes = 0; turnBytes < Frames.FRAGMENT_BYTES && !frames.isEmpty(); ) {
+        for (int turnBytes = 0; turnBytes < fragmentBytes && !frames.isEmpty(); ) {
             QueuedFrame frame = frames.element();
             Slice body = frame.body();
-            int bodyBytes = Math.min(Frames.FRAGMENT_BYTES - frame.prefix().getLength(), body.getLength());
+            int bodyBytes = Math.min(fragmentBytes - frame.prefix().getLength(), body.getLength());
             fragment.wrap(body.getArray(), body.getOffset(), bodyBytes);
             body.wrap(body.getArray(), body.getOffset() + bodyBytes, body.getLength() - bodyBytes);
             turnBytes += frame.prefix().getLength() + bodyBytes;
@@ -105,8 +122,9 @@ final class FragmentQueue {
             if (body.isEmpty()) {
                 frames.remove();
             }
-            if (frame.byteCount() > Frames.FRAGMENT_BYTES) {
-                writer.addFragment(frame.byteCount(), frame.prefix(), fragment);
+            if (frame.byteCount() > fragmentBytes) {
+                writer.addFragment(
+                        frame.byteCount(), fragmentBytes == Frames.SHORT_FRAGMENT_BYTES, frame.prefix(), fragment);
                 frame.prefix().clear();
             } else {
                 writer.addFrame(fragment);

@@ -111,7 +111,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private void beginFrame(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         int header = input.getInt(input.readerIndex());
         boolean isFragment = (header & Frames.FRAGMENT_FLAG) != 0 && receiver != null;
-        int byteCount = isFragment ? header & ~Frames.FRAGMENT_FLAG : header;
+        int byteCount = isFragment ? header & ~(Frames.FRAGMENT_FLAG | Frames.SHORT_FRAGMENT_FLAG) : header;
         if (byteCount < 0 || byteCount > Limits.MAX_FRAME_BYTES) {
             hasFailed = true;
             throw new TooLongFrameException(Frames.describeOversizedFrame(byteCount));
@@ -122,7 +122,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
             context.channel().config().setAutoRead(false);
         } else if (isFragment) {
             consumeHeader(input);
-            beginFragment(byteCount);
+            beginFragment(
+                    byteCount,
+                    (header & Frames.SHORT_FRAGMENT_FLAG) == 0 ? Frames.FRAGMENT_BYTES : Frames.SHORT_FRAGMENT_BYTES);
         } else if (byteCount > ConnectionListener.MAX_SHARED_FRAME_BYTES && receiver != null) {
             consumeHeader(input);
             openFrame = ByteBuffer.allocate(byteCount);
@@ -146,13 +148,13 @@ final class FrameDecoder extends ByteToMessageDecoder {
         input.skipBytes(Frames.HEADER_BYTES);
     }
 
-    private void beginFragment(int frameBytes) {
+    private void beginFragment(int frameBytes, int fragmentBytes) {
         ByteBuffer target = fragmentedFrame != null ? fragmentedFrame : ByteBuffer.allocate(frameBytes);
-        if (target.capacity() != frameBytes || frameBytes <= Frames.FRAGMENT_BYTES) {
+        if (target.capacity() != frameBytes || frameBytes <= fragmentBytes) {
             hasFailed = true;
             throw new CorruptedFrameException("a fragment states an invalid frame length of " + frameBytes + " bytes");
         }
-        target.limit(Math.min(frameBytes, target.position() + Frames.FRAGMENT_BYTES));
+        target.limit(Math.min(frameBytes, target.position() + fragmentBytes));
         openFrame = target;
         fragmentedFrame = target.limit() < frameBytes ? target : null;
     }

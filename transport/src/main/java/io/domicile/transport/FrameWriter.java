@@ -40,9 +40,10 @@ final class FrameWriter {
         appendBytes(frame);
     }
 
-    void addFragment(int frameBytes, Slice prefix, Slice body) {
+    void addFragment(int frameBytes, boolean isShort, Slice prefix, Slice body) {
         batchOffset = NO_BATCH;
-        reserveBytes(Frames.HEADER_BYTES).putInt(Frames.FRAGMENT_FLAG | frameBytes);
+        reserveBytes(Frames.HEADER_BYTES)
+                .putInt(Frames.FRAGMENT_FLAG | (isShort ? Frames.SHORT_FRAGMENT_FLAG : 0) | frameBytes);
         appendBytes(prefix);
         appendBytes(body);
     }

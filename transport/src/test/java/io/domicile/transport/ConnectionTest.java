@@ -42,6 +42,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connects to an echoing node {@code eu-1-0} over loopback. */
 @Timeout(60)
@@ -117,6 +119,26 @@ class ConnectionTest {
                 .containsExactly(0, 300_000, largeBytes, largeBytes + 1);
         assertThat(echoFrames(peer, largeBytes, 0, 300_000, largeBytes + 1))
                 .containsExactly(largeBytes, 0, 300_000, largeBytes + 1);
+    }
+
+    /** The guard is checked once per fragment, so its count shows their size. */
+    @ParameterizedTest
+    @ValueSource(
+            ints = {Frames.SHORT_FRAGMENT_BYTES + 1, 3 * Frames.SHORT_FRAGMENT_BYTES, Frames.FRAGMENT_BYTES, 4 << 20})
+    void sendsGuardedFrameOfClientInShortFragments(int frameBytes) throws Exception {
+        Connection connection = connectLocal(APP, CONNECTION_KIND_CLIENT);
+        byte[] bytes = new byte[frameBytes];
+        new Random(frameBytes).nextBytes(bytes);
+        AtomicInteger checkCount = new AtomicInteger();
+
+        connection.getChannel().eventLoop().execute(() -> {
+            connection.setFragmentGuard(() -> checkCount.incrementAndGet() > 0);
+            connection.sendGuarded(new Slice().wrap(bytes));
+            connection.flush();
+        });
+
+        assertThat(echoedFrames.take().equals(ByteString.copyFrom(bytes))).isTrue();
+        assertThat(checkCount).hasValue((frameBytes - 1) / Frames.SHORT_FRAGMENT_BYTES + 1);
     }
 
     @Test

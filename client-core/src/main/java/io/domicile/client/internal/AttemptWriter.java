@@ -24,13 +24,17 @@ final class AttemptWriter {
     }
 
     /** Sends the added attempts. A frame without any is a ping. */
-    void sendFrame(ClientNetwork network, ShardAddress address, long nowNanos) {
+    void sendFrame(ClientNetwork network, ShardAddress address, boolean isUpload, long nowNanos) {
         if (frame.getLength() > 0) {
             frame.writeVarint(
                     RequestFrame.SENT_MILLIS_FIELD_NUMBER, TimeUnit.NANOSECONDS.toMillis(nowNanos - originNanos));
         }
         try {
-            network.sendFrame(address, frame.getSlice());
+            if (isUpload) {
+                network.startUpload(address, frame.getSlice());
+            } else {
+                network.sendFrame(address, frame.getSlice());
+            }
         } finally {
             frame.clear();
         }

@@ -14,6 +14,11 @@ public interface ClientNetwork {
     /** Returns whether a frame would go to the socket now. When this turns true, call {@link ClientCore#flush}. */
     boolean isWritable(ShardAddress address);
 
+    /** Like {@link #sendFrame}, for a large request, whose fragments wait for {@link ClientCore#mayContinueUpload}. */
+    default void startUpload(ShardAddress address, Slice frame) {
+        sendFrame(address, frame);
+    }
+
     /** Returns whether a large frame is still being written. When this turns false, call {@link ClientCore#flush}. */
     default boolean isUploading(ShardAddress address) {
         return false;

@@ -286,6 +286,7 @@ final class Link {
         long maxCount =
                 sendsControl ? MAX_FRAME_CALLS : Math.min(MAX_FRAME_CALLS, maxCallId - attempts.getNextCallId() + 1);
         int byteCount = 0;
+        boolean isUpload = false;
         for (long remaining = Math.min(queue.size(), maxCount);
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
                 remaining--) {
@@ -299,6 +300,7 @@ final class Link {
                 byteCount += call.getRequestBytes();
                 if (call.getRequestBytes() >= LARGE_REQUEST_BYTES && !network.isUploading(address)) {
                     upload = call.needsResidence ? new Upload(call) : null;
+                    isUpload = upload != null;
                 }
             }
         }
@@ -310,7 +312,7 @@ final class Link {
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
             lastSendNanos = nowNanos;
-            attemptWriter.sendFrame(network, address, nowNanos);
+            attemptWriter.sendFrame(network, address, isUpload, nowNanos);
         }
     }
 
@@ -461,7 +463,7 @@ final class Link {
     private void sendPing(long nowNanos) {
         isPingPending = true;
         pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-        attemptWriter.sendFrame(network, address, nowNanos);
+        attemptWriter.sendFrame(network, address, /* isUpload= */ false, nowNanos);
     }
 
     private void expireAttempts(long nowNanos) {
