@@ -32,6 +32,9 @@ public final class DiskSpace {
 
     private volatile long maxDescriptorBytes;
 
+    /** The spares that large descriptors add to the reserve of purges. They are no room for changes. */
+    private volatile long extraSpareCount;
+
     /** The argument of the last {@link #hasRoomFor} that measured. */
     private long measuredByteCount;
 
@@ -71,6 +74,8 @@ public final class DiskSpace {
         long newMaxBytes = Math.min(byteCount, capacityBytes);
         if (newMaxBytes != maxDescriptorBytes) {
             maxDescriptorBytes = newMaxBytes;
+            AppendEstimate descriptors = new AppendEstimate(RESERVED_DESCRIPTOR_COUNT * newMaxBytes, newMaxBytes);
+            extraSpareCount = Math.max(0, descriptors.countSegments(0, capacityBytes) - 1);
             updateRequiredSpareCount();
         }
     }
@@ -94,11 +99,8 @@ public final class DiskSpace {
 
     /** Returns the space for the descriptors of erasures, and of a drain, which removes every customer. */
     public AppendEstimate getPurgeReserve() {
-        return new AppendEstimate(getPurgeReserveBytes(), maxDescriptorBytes);
-    }
-
-    private long getPurgeReserveBytes() {
-        return Math.max(segmentBytes / 2, RESERVED_DESCRIPTOR_COUNT * maxDescriptorBytes) + removalBytes;
+        long descriptorBytes = Math.max(segmentBytes / 2, RESERVED_DESCRIPTOR_COUNT * maxDescriptorBytes);
+        return new AppendEstimate(descriptorBytes + removalBytes, maxDescriptorBytes);
     }
 
     public boolean hasRoomFor(long byteCount) {
@@ -130,11 +132,7 @@ public final class DiskSpace {
     }
 
     private long computeRequiredBytes(long byteCount) {
-        return byteCount
-                + RESERVED_SEGMENT_COUNT * segmentBytes
-                + getPurgeReserveBytes()
-                - segmentBytes / 2
-                - spareBytes;
+        return byteCount + (RESERVED_SEGMENT_COUNT + extraSpareCount) * segmentBytes + removalBytes - spareBytes;
     }
 
     /** Returns how many more spares {@code appends} need. The result can be negative. */
