@@ -112,17 +112,34 @@ class FullDiskErasureTest {
 
     @Test
     void erasureFinishesWhileFullFollowerIsBehind() {
-        FaultScript.run(FaultScript.createSettings(4_000, 50_000), script -> {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        ShardSettings settings = new ShardSettings(
+                defaults.supportMillis(),
+                /* checkpointBytes= */ 50_000,
+                /* retainedLogBytes= */ 1_000,
+                defaults.chunkBytes(),
+                defaults.maxPendingRequests(),
+                defaults.maxTransfers(),
+                defaults.idempotencyRetentionMillis(),
+                defaults.homeFollowMillis(),
+                defaults.scrubIntervalMillis(),
+                defaults.busyRequestRate(),
+                defaults.maxBacklogBytes());
+        FaultScript.run(settings, script -> {
             SimulatedNode follower = script.getNode(EU, 2);
             script.runForMillis(2_000);
-            follower.getDevice().disk.setCapacityBytes(0);
-            script.runForMillis(2_000);
+            follower.holdDown(/* losesPower= */ false);
             IntStream.range(0, 100).forEach(index -> script.write(EU, "key/" + index, "v".repeat(1_000)));
+            // The other nodes drop their backlogs for the follower, so it needs a merge.
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(5_000);
+            follower.release();
+            script.runForMillis(5_000);
+            assertThat(follower.findShard(0).getStatus().getGroupsList()).anyMatch(GroupStatus::getAwaitsMerge);
 
             Response response = script.await(startErasure(script, script.customer));
 
             script.waitForMove(MoveId.parse(response.getMove().getMoveId()).attempt(), MoveState.MOVE_STATE_DONE);
-            assertThat(follower.findShard(0).store.hasCapacity()).isFalse();
         });
     }
 
