@@ -11,6 +11,9 @@ All replicas must rewrite alike, so the leader marks the purge when it starts it
 
 **Cost.** Two bytes per keyed result. After a purge, the repeat of a write of 0.4.0 or earlier that has a put before an add gets `outcome_unknown`, not its sum.
 
-**Limit.** A purge from before `upgrade finalize` keeps the number. A second purge erases it.
+**Limit.** A purge from before `upgrade finalize` keeps the number. A second purge erases it (`PurgeBeforeFinalizeTest`).
+No fix covers a jurisdiction in which 0.4.0 still runs: its leader commits the purge, and its replicas rewrite and sign, by the old rule. For upgraded nodes before the finalization, one design was examined and not built.
+The leader would overwrite such results by an ordinary change before the commit. With the record's old version, a delta copy would miss that change. With a new one, a restore could
+drop the key and keep its effect.
 
 **Test.** `PurgeAfterUpgradeIT`.

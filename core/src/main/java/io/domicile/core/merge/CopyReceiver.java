@@ -20,7 +20,9 @@ import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
 import io.domicile.storage.RecordStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ final class CopyReceiver {
     /** A timeout discards the open import, so it grows to half of the time that the import has taken, up to this. */
     static final long MAX_STREAM_TIMEOUT_MILLIS = 10_000;
 
+    /** Each request for a customer that does not fit wastes a window of chunks. */
+    private static final long SPACE_RETRY_MILLIS = 2_000;
+
     private record InFlightRequest(RemoteReplica peer, long session, CopyRequest request, BatchDecoder stream) {}
 
     private final LocalClock clock;
@@ -50,6 +55,10 @@ final class CopyReceiver {
     private final LoopScheduler.Task task;
     private final CopyQueue queue;
     private final ReplyTimer replyTimer = new ReplyTimer();
+
+    /** The customers whose copy has not fitted, with the time of their next request. */
+    private final Map<Digest, Long> spaceRetryMillis = new HashMap<>();
+
     private WorkClass workClass = WorkClass.CATCH_UP;
     private long requestId;
     private boolean isErasureDue;
@@ -90,6 +99,12 @@ final class CopyReceiver {
         return queue;
     }
 
+    void requestCopy(Digest digest, long minSequence, RemoteReplica peer) {
+        if (!spaceRetryMillis.containsKey(digest)) {
+            queue.addSingleCopy(digest, minSequence, peer);
+        }
+    }
+
     void receiveReply(RemoteReplica from, CopyReply reply) {
         InFlightRequest sent = inFlight;
         StreamChunk data = reply.getData();
@@ -126,6 +141,9 @@ final class CopyReceiver {
     }
 
     void tick() {
+        if (!spaceRetryMillis.isEmpty()) {
+            spaceRetryMillis.values().removeIf(retryMillis -> retryMillis <= clock.getNowMillis());
+        }
         InFlightRequest sent = inFlight;
         if (sent == null) {
             return;
@@ -257,6 +275,14 @@ final class CopyReceiver {
 
     /** On a full disk, only a tombstone or a repair may begin. A customer whose tombstone was requested can have returned since. */
     private boolean hasSpaceFor(Digest digest, CustomerChunk firstChunk, RecordStore.SortedMutations mutations) {
+        // The records from before the purge keep their space until the copy is complete, so it could neither end nor
+        // free any.
+        if (firstChunk.getPurgedSpaceBytes() > Math.max(0, health.getRewriteSpaceBytes())
+                && store.estimateCustomerBytes(digest) > 0
+                && !store.isCustomerDamaged(digest)) {
+            spaceRetryMillis.put(digest, clock.getNowMillis() + SPACE_RETRY_MILLIS);
+            return false;
+        }
         return (firstChunk.hasHeader() && mutations.getSizeBytes() == 0)
                 || health.hasCapacity()
                 || store.isCustomerDamaged(digest);

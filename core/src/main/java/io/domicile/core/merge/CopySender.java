@@ -1,11 +1,13 @@
 package io.domicile.core.merge;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.Damage;
 import io.domicile.core.partition.Export;
 import io.domicile.core.partition.Partition;
+import io.domicile.core.partition.RewriteEstimate;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -312,8 +314,9 @@ final class CopySender {
 
     private CustomerChunk.Builder readChunk(Digest digest, CopyRequest request) {
         CustomerHeader header = customers.getHeader(digest);
-        counters.count(Counter.COPIES_CONTINUED, openExport != null ? 1 : 0);
-        if (openExport == null && header.getSequence() > RequestedCustomers.getSequence(request, nextCustomerIndex)) {
+        boolean isFirstChunk = openExport == null;
+        counters.count(Counter.COPIES_CONTINUED, isFirstChunk ? 0 : 1);
+        if (isFirstChunk && header.getSequence() > RequestedCustomers.getSequence(request, nextCustomerIndex)) {
             int extentBytes = extentReads.tryWriteRecords(nextCustomerIndex, batch);
             if (extentBytes > 0) {
                 return CustomerChunk.newBuilder()
@@ -334,6 +337,9 @@ final class CopySender {
         if (export.isComplete()) {
             chunk.setHeader(header);
             closeExport();
+        } else if (isFirstChunk && !export.hasBase() && Moves.getArrivalGeneration(header) != header.getGeneration()) {
+            chunk.setPurgedSpaceBytes(
+                    RewriteEstimate.computeSpaceBytes(customers.getStore().estimateCustomerBytes(digest)));
         }
         return chunk;
     }

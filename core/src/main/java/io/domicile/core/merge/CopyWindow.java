@@ -30,7 +30,7 @@ final class CopyWindow {
     }
 
     void request(Digest digest, long minSequence, RemoteReplica peer) {
-        getReceiver(digest).getQueue().addSingleCopy(digest, minSequence, peer);
+        getReceiver(digest).requestCopy(digest, minSequence, peer);
     }
 
     /** The request may get only customers of {@code slot}. */

@@ -60,6 +60,11 @@ public final class RewriteEstimate {
         long recordBytes = isMeasured()
                 ? Math.min(storedBytes, liveBytes + Math.max(0, storedBytes - storedBytesAtMeasurement))
                 : storedBytes;
+        return computeSpaceBytes(recordBytes);
+    }
+
+    /** Returns the space for a second copy of {@code recordBytes}. */
+    public static long computeSpaceBytes(long recordBytes) {
         return recordBytes <= SMALL_CUSTOMER_BYTES ? 0 : recordBytes + recordBytes / SPACE_MARGIN_DIVISOR;
     }
 

@@ -197,19 +197,22 @@ class PurgeSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The copy of a purged customer reserves no space", withExceptions = KnownBugException.class)
     void replicaThatMissedThePurgeStartsNoCopyThatWouldFillItsDisk() {
         FaultScript.run(SETTINGS, script -> {
             SimulatedNode replica = script.getNode(EU, 2);
             writeDocuments(script);
             replica.holdDown(/* losesPower= */ false);
             limitFreeSpace(script, replica, FREE_BYTES);
-            script.waitForMove(startPurge(script), MoveState.MOVE_STATE_ERASING);
+            int attempt = startPurge(script);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_ERASING);
 
             replica.release();
             script.runForMillis(20_000);
 
-            KnownBugException.throwIf(!replica.findShard(0).store.hasCapacity(), "the copy has filled the disk");
+            assertThat(replica.findShard(0).store.hasCapacity()).isTrue();
+            assertThat(script.getMove(EU, attempt).getState()).isEqualTo(MoveState.MOVE_STATE_ERASING);
+            replica.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 
