@@ -17,7 +17,7 @@ jurisdiction served again. Half of a transfer could be spent meanwhile, an inter
 | A counterpart has only an intent. | Wait for its resolve, or ask its decider. | Ask. A damaged decider would block the jurisdiction. If the decider has left, the inquiry would abort the intent, so the part counts as missing. |
 | A restore removes links. | Keep them, or store a horizon. | The newest readable ones, and a horizon, as the link record of time 0, which no release scans. Links are unbounded, and unreadable after damage. |
 | Links expire after 24 hours. | Quarantine all customers of old partitions, or refuse. | Refuse, with an option. An idle shard records once per hour that it is caught up, so it does not look old. Watermarks pause while the search is pending. |
-| A party was erased. | Keep its counterparts in the tombstone, or list it. | List it. The tombstone goes to every jurisdiction for ever, and would keep an erased customer's relations. The exit code stays 0, as for any repeated erasure: no part of it is served, and no command could check it later. |
+| A party was erased. | Keep its counterparts in the tombstone, or list it. | Both. The tombstone keeps only the latest links, and only for 24 hours, since they are an erased customer's relations. The exit code stays 0, as for any repeated erasure: no part of it is served, and no command could check it later. |
 
 Every new field is optional, and its absence keeps the old meaning, so none waits for a feature level.
 
@@ -30,4 +30,4 @@ was not measured. An interrupted command leaves the jurisdiction refused until i
 
 - A node of 0.4.0 ignores the mark, and a command of 0.4.0 sets none.
 - A customer who is [rolled back](bugs/search-misses-rolled-back-customer.md) to more than 20 hours before the search's start can lack older parts. It is listed by name.
-- An [erased party](bugs/search-misses-part-of-restored-party.md) has no links.
+- An [erased party](bugs/search-misses-part-of-restored-party.md) has only its latest readable links.

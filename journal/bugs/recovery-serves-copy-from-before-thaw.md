@@ -12,8 +12,19 @@ No format changes. A recovery of the source keeps a departed customer's version,
 
 **Test.** `ThawedMoveRecoveryTest` failed before. Without a write after the thaw, it requires that the customer is served.
 
-**Open.** A model that reviewed the fix reproduced this rest: the source is first recovered from disks on which the customer precedes the write, while the payer's are later. The destination is then recovered from the first copy.
-No jurisdiction has the version at the commit any more, and the served balances add up to 90 of 100. `servesNoHalfTransferIfSourceHasLostWriteAfterThaw` is expected to fail.
+## After a recovery of the source
 
-No fix was tried. One could quarantine every prepared copy whose move a recovery of the source has reconstructed, or store the destination's version in such a move.
-The first quarantines correct copies too, which the simulator's check rejects. The second needs a gated field.
+**Found by** a model that reviewed the fix.
+
+**Symptom.** The source was first recovered from disks on which the customer preceded the write, while the payer's were later. The destination was then recovered from the first copy, and the served balances added up to 90 of 100.
+
+**Cause.** No jurisdiction had the version at the commit any more.
+
+**Fix.** A destination whose complete copy is changed by the same move stores the newest copy's version (`Placement.recopied_version`), and reports it in the inventory. A recovery that finds the departure
+raises the tombstone's version to it.
+
+**Failed attempt.** The destination's present version needs no new field. But a leader's first change skips versions, so it quarantined a copy without any later write (`quarantinesCopyAfterRecoveryOfSource`).
+
+**Test.** `servesNoHalfTransferIfSourceHasLostWriteAfterThaw` failed before.
+
+**Cost.** A field of level 2 in the placement of a customer whose move has thawed. A move before `upgrade finalize` has none, so it keeps the bug if both recoveries lose it.

@@ -12,7 +12,20 @@
 
 **Cost.** A second scan of at most 8 MiB in the first part of such a restore.
 
-**Open.** Links that are unreadable or beyond those limits, and an erased party (`findsLostPartWhoseCounterpartWasErased`), who is listed by name. After the erasure, no disk of the recovery has a trace of the
-transaction, so no search can find the payer. The erasure would have to keep the links, which are unbounded records of an erased customer that nothing would expire. That was not built.
+## An erased party
+
+**Fix.** From level 2 on, an erasure keeps the newest link with each of the latest counterparts in its `Move`, up to 2 KiB (`ErasedLinks`). So does one that a recovery repeats. The search reads them here and across the border.
+The change to `done` sets the header's deadline, at which the expiry sweeper removes them, but not while a search is pending. A backup omits them, because a seed clears that deadline.
+They reveal nothing that the counterparts' own links do not, and expire with those.
+
+**Tests.** In `SearchCoverageTest`, `findsLostPartWhoseCounterpartWasErased`, `findsLostPartWhoseCounterpartWasErasedAbroad` and `quarantinesCounterpartOfErasedPartyOnlyIfItsPartIsLost`.
+`tombstoneKeepsOneLinkPerCounterpartUntilItExpires` and `seededTombstoneHasNoLinks` check the retention.
+
+**Cost.** A scan of at most 1,024 links per erasure, up to 2 KiB in each of its entries, and one more change a day later. That was not timed.
+
+## Open
+
+Links that are unreadable, or beyond those limits (`findsLostPartWhoseCounterpartWasErasedAfterDamage`). No disk then has a trace of the transaction. An erased party is still listed by name.
+Higher limits would let a merchant's erasure fail on a full disk.
 
 A restore by release 0.4.0 leaves neither links nor a horizon, and so looks exactly like a lost part. Its counterparts are quarantined needlessly, and can be released (`reportsNoCompleteTransactionAfterRestoreByPreviousRelease`).

@@ -226,6 +226,7 @@ final class ShardComponents {
         locator = new Locator(localShard, settings, clock, random, border, new LinkReader(store, incarnations));
         recovery = createRecoveryCoordinator(random);
         borderInbox = new BorderInbox(
+                localShard,
                 settings,
                 clock,
                 counters,

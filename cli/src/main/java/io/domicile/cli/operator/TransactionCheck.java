@@ -65,7 +65,7 @@ final class TransactionCheck {
                             "Unchecked: customer " + digest
                                     + " has left, and not all its transactions can be listed, or one names an id that is unknown here. A counterpart here may lack its part, or be lost."));
             erasedCustomers.forEach(digest -> lines.add("Erased: customer " + digest
-                    + " was erased in the searched time, so a counterpart's lost part cannot be found."));
+                    + " was erased in the searched time, so only its latest counterparts could be checked."));
             return lines;
         }
 

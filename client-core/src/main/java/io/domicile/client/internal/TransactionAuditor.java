@@ -51,7 +51,7 @@ public final class TransactionAuditor {
      *
      * @param partialTransactions oldest first
      * @param uncheckedCustomers those who have left, and whose links could not all be read or evaluated, or whose quarantine is unconfirmed
-     * @param erasedCustomers those who were erased since the start time, with their parts and links
+     * @param erasedCustomers those who were erased since the start time, with their parts and all but their newest links
      */
     public record Result(
             List<PartialTransaction> partialTransactions,

@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.BackupChain;
@@ -92,7 +93,7 @@ record StoredHeader(
                         | (hasOpenChain ? 1 : 0))
                 .clearHasUnfinishedMoves()
                 .clearWork();
-        Placement placement = source.getPlacement();
+        Placement placement = ErasedLinks.removeLinks(source.getPlacement());
         if (pendingPurge == null) {
             return stored.setPlacement(placement).build();
         }

@@ -14,8 +14,10 @@ import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.MedianClock;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
@@ -177,6 +179,9 @@ public final class ExpirySweeper {
             if (customer.isLockedForWrites()) {
                 // It runs after the release and before the next prepare, so a series of transactions cannot starve it.
                 return false;
+            } else if (customer.getPlacement().getErased()) {
+                removeErasedLinks(customer);
+                return finishTask();
             } else if (!RecordExpirer.acceptsChange(customer)
                     || !customer.admitsChange(LogPriority.EXPIRY)
                     || health.isBacklogged()) {
@@ -199,6 +204,21 @@ public final class ExpirySweeper {
                 customer.propose(customer.createChange(), Completion.IGNORE);
             }
             return finishTask();
+        }
+
+        /** The search of a recovery needs the links, however long its disks have been offline. */
+        private void removeErasedLinks(OwnedCustomer customer) {
+            if (Deadlines.hasPassed(customer.getNextHeader().getFirstDeadlineMillis(), medianClock.getLowerWallMillis())
+                    && !customers.areWatermarksPaused()
+                    && customer.getLeader().isServing()
+                    && !customer.getLeader().isBlockedByStall()
+                    && customer.admitsChange(LogPriority.EXPIRY)) {
+                Change.Builder change = customer.createChange();
+                change.getHeaderBuilder()
+                        .clearFirstDeadlineMillis()
+                        .setPlacement(ErasedLinks.removeLinks(customer.getPlacement()));
+                customer.propose(change, Completion.IGNORE);
+            }
         }
 
         @Override

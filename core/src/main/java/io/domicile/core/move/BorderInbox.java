@@ -13,6 +13,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
@@ -69,6 +70,7 @@ public final class BorderInbox {
     private long arrivalCount;
 
     public BorderInbox(
+            LocalShard localShard,
             ShardSettings settings,
             LocalClock clock,
             Counters counters,
@@ -93,7 +95,7 @@ public final class BorderInbox {
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
         retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);
-        stager = new ChunkStager(settings, counters, health, border, this::resumeStaging);
+        stager = new ChunkStager(localShard, settings, counters, health, border, this::resumeStaging);
         maxQueuedBytes = settings.getMoveWindowBytes();
     }
 

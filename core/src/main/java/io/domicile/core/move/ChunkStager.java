@@ -6,10 +6,12 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.stream.Batches;
 import io.domicile.core.stream.StreamSender;
 import io.domicile.protocol.Deadlines;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -34,6 +36,7 @@ final class ChunkStager {
     /** In multiples of {@link ShardSettings#chunkBytes}. It leaves room in a follower's window for other customers' writes. */
     private static final int MAX_UNCOMMITTED_CHUNKS = 6;
 
+    private final LocalShard localShard;
     private final Counters counters;
     private final ShardHealth health;
     private final Border border;
@@ -43,7 +46,14 @@ final class ChunkStager {
     private long uncommittedBytes;
 
     /** {@code onCommitted} runs whenever a chunk is committed or abandoned. */
-    ChunkStager(ShardSettings settings, Counters counters, ShardHealth health, Border border, Runnable onCommitted) {
+    ChunkStager(
+            LocalShard localShard,
+            ShardSettings settings,
+            Counters counters,
+            ShardHealth health,
+            Border border,
+            Runnable onCommitted) {
+        this.localShard = localShard;
         this.counters = counters;
         this.health = health;
         this.border = border;
@@ -167,6 +177,13 @@ final class ChunkStager {
                             .setStream(chunk.getData().getStream())
                             .setResumedStream(chunk.hasFinalState() ? 0 : chunk.getResumedStream())
                             .setNextChunk(chunk.hasFinalState() ? chunkCount : 0));
+            Placement.Builder staged =
+                    change.getHeaderBuilder().getPlacementBuilder().clearRecopiedVersion();
+            if (customer.getHeader().getGeneration() == message.getAttempt()
+                    && (placement.getResidence() == Residence.RESIDENCE_PREPARED || placement.hasRecopiedVersion())
+                    && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+                staged.setRecopiedVersion(finalState.getVersion());
+            }
         }
         return change.build();
     }

@@ -8,6 +8,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.core.transaction.AuditExecutor;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -226,6 +227,10 @@ public final class Locator implements AuditExecutor.ForeignLinks {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_LOST);
         } else if (placement.getErased()) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ERASED);
+            if (message.getLocate().hasLinksAfterTime()) {
+                reply.setLinks(
+                        ErasedLinks.readAllStays(placement, message.getLocate().getLinksAfterTime()));
+            }
         } else if (!placement.getHintJurisdiction().isEmpty()) {
             reply.setOutcome(LocateOutcome.LOCATE_OUTCOME_ELSEWHERE)
                     .setEpoch(placement.getEpoch())
@@ -276,6 +281,8 @@ public final class Locator implements AuditExecutor.ForeignLinks {
                             .setHome(reply.getHome())
                             .setEpoch(reply.getEpoch())
                             .setPinned(reply.getPinned())));
+        } else if (outcome == LocateOutcome.LOCATE_OUTCOME_ERASED && reply.hasLinks()) {
+            query.responder.accept(Response.newBuilder().setLinkPage(reply.getLinks()));
         } else if (outcome == LocateOutcome.LOCATE_OUTCOME_ERASED
                 || (outcome == LocateOutcome.LOCATE_OUTCOME_UNKNOWN_CUSTOMER
                         && jurisdiction.equals(query.roundJurisdiction))) {

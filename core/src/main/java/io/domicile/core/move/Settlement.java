@@ -16,12 +16,14 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupStatement;
 import io.domicile.protocol.wire.BorderMessage;
 import io.domicile.protocol.wire.CertificateState;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Decision;
 import io.domicile.protocol.wire.DecisionReply;
 import io.domicile.protocol.wire.ErasureReply;
@@ -414,7 +416,9 @@ final class Settlement {
         customer.getPlacement().getLostDiskJurisdictionsList().stream()
                 .filter(name -> !retiredJurisdictions.contains(name))
                 .forEach(placement::addLostDiskJurisdictions);
-        customer.propose(Moves.putMove(customer.createChange(), placement, next), Completion.IGNORE);
+        Change.Builder change = Moves.putMove(customer.createChange(), placement, next);
+        ErasedLinks.scheduleExpiry(change, move);
+        customer.propose(change, Completion.IGNORE);
         return true;
     }
 

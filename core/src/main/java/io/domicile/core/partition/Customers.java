@@ -92,7 +92,7 @@ public final class Customers {
     }
 
     /** No link may expire before the search of a recovery has read it. */
-    boolean areWatermarksPaused() {
+    public boolean areWatermarksPaused() {
         return isSearchPending.getAsBoolean();
     }
 

@@ -478,6 +478,7 @@ final class CustomerResolver {
                 || moves.values().stream()
                         .anyMatch(move -> Moves.isCommitted(move) && move.getAttempt() > previous.getGeneration())) {
             removeRecords(Math.max(previous.getGeneration() + (isStaged ? 1 : 0), location.attempt()));
+            restoreDepartureVersion(location);
         } else {
             Quarantine.addReason(placement, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
         }
@@ -492,6 +493,20 @@ final class CustomerResolver {
                 .clearStream()
                 .clearNextChunk();
         return Customers.isResident(previous) ? Outcome.DEPARTED : Outcome.UNCHANGED;
+    }
+
+    /**
+     * Raises the version to that with which the move to {@code location} was committed, if it has had an earlier complete copy. A later
+     * recovery of the destination recognizes that copy by its lower version. See {@link RestoredCopy}.
+     */
+    private void restoreDepartureVersion(Location location) {
+        records.stream()
+                .filter(record -> record.jurisdiction().equals(location.jurisdiction())
+                        && record.hasCompleteCopy()
+                        && record.summary().getGeneration() == location.attempt())
+                .mapToLong(record -> record.summary().getRecopiedVersion())
+                .filter(version -> version > previous.getVersion())
+                .forEach(change.getHeaderBuilder()::setVersion);
     }
 
     private void removeRecords(int generation) {

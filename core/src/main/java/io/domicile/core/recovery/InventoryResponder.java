@@ -234,6 +234,7 @@ final class InventoryResponder {
                 .setDigestLow(digest.low())
                 .setSequence(header.getSequence())
                 .setVersion(header.getVersion())
+                .setRecopiedVersion(placement.getRecopiedVersion())
                 .setEpoch(placement.getEpoch())
                 .setGeneration(Moves.getArrivalGeneration(header))
                 .setSettledAttempt(placement.getSettledAttempt())

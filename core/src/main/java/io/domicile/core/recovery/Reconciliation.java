@@ -16,7 +16,9 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.request.CreationResults;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BorderMessage;
@@ -525,6 +527,13 @@ final class Reconciliation {
         boolean hasErasure = erasure.isLocal() || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
         resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
+        if (outcome == CustomerResolver.Outcome.ERASED && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            Placement.Builder erased = change.getHeaderBuilder().getPlacementBuilder();
+            erased.getMovesBuilderList()
+                    .getLast()
+                    .addAllErasedLinks(
+                            new ErasedLinks(header.getCommitTime()).selectLinks(customers.getStore(), digest));
+        }
         if (Customers.isResident(change.getHeader())) {
             Placement.Builder resolved = change.getHeaderBuilder().getPlacementBuilder();
             copy.markUnprovenResident(resolved, hasErasure, evidence.getMoveAttempt(digest));

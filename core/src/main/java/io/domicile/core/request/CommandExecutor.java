@@ -85,7 +85,7 @@ public final class CommandExecutor {
         this.exports = exports;
         deduplicator = new Deduplicator(localShard, settings, clock, counters, steadyClock);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
-        placements = new PlacementCommands(localShard, clock, counters, incarnations, driver);
+        placements = new PlacementCommands(localShard, clock, counters, incarnations, driver, store);
         reads = new ReadExecutor(
                 localShard, store, new CustomerChangeReader(localShard, settings, store), exports, driver, responses);
         writes = new WriteExecutor(

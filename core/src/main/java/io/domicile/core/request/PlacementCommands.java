@@ -12,6 +12,7 @@ import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
@@ -32,6 +33,7 @@ import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +47,16 @@ final class PlacementCommands {
     private final Counters counters;
     private final Incarnations incarnations;
     private final MoveDriver driver;
+    private final RecordStore store;
 
     PlacementCommands(
-            LocalShard localShard, LocalClock clock, Counters counters, Incarnations incarnations, MoveDriver driver) {
+            LocalShard localShard,
+            LocalClock clock,
+            Counters counters,
+            Incarnations incarnations,
+            MoveDriver driver,
+            RecordStore store) {
+        this.store = store;
         this.localShard = localShard;
         this.clock = clock;
         this.counters = counters;
@@ -265,6 +274,11 @@ final class PlacementCommands {
                 .setStartedAtMillis(clock.getWallMillis());
         if (destination.isEmpty()) {
             move.addAllUnreadLinks(driver.getBackupInbox().listUnreadLinks(customer));
+            if (localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+                ErasedLinks links = new ErasedLinks(change.getHeader().getCommitTime());
+                customer.visitPendingMutations(links::addPendingRecord);
+                move.addAllErasedLinks(links.selectLinks(store, customer.getDigest()));
+            }
             Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);

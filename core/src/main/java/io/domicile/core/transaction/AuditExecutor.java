@@ -78,10 +78,10 @@ public final class AuditExecutor {
                 page = page.toBuilder().setIsRolledBack(true).build();
             }
         } else if (hasRecovered && placement.getErased()) {
-            page = LinkPage.newBuilder().setIsErased(true).build();
+            page = ErasedLinks.readPage(placement, step.getListLinks(), incarnations.getCurrent());
         } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
             foreignLinks.fetchLinks(customer.getDigest(), placement, step.getListLinks(), response -> {
-                if (response.hasLinkPage()) {
+                if (response.hasLinkPage() && !response.getLinkPage().getIsErased()) {
                     response.getLinkPageBuilder().setIsFromAbroad(true);
                 }
                 responder.accept(markLocalLinks(response, placement, generation));

@@ -10,9 +10,12 @@ import static io.domicile.testing.simulation.TransactionRecoveryTest.runWithTwoH
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionAuditor;
+import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
 import java.nio.file.Path;
@@ -23,6 +26,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partial transactions that stay served after a recovery, and complete ones that its search reports. */
@@ -50,12 +55,109 @@ class SearchCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An erasure removes the only link", withExceptions = KnownBugException.class)
     void findsLostPartWhoseCounterpartWasErased() {
         Optional<Long> balance = findBalanceAfterLostDebit(transfers -> transfers.script.waitForMove(
                 RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING));
 
+        assertThat(balance).isIn(Optional.empty(), Optional.of(85L));
+    }
+
+    /** Without {@code keepsErasure}, the recovery repeats the erasure. The disks are offline for longer than links last. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void quarantinesCounterpartOfErasedPartyOnlyIfItsPartIsLost(boolean keepsErasure, boolean losesDebit) {
+        runWithTwoPartitions(transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> beforeTransfer = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            script.runForMillis(2_000);
+            List<SimulatedDisk.Snapshot> beforeErasure = takeSnapshots(script, EU);
+            erasePayee(script, EU);
+            List<SimulatedDisk.Snapshot> payeeCopies = keepsErasure ? takeSnapshots(script, EU) : beforeErasure;
+            Runnable endLoss = restoreSnapshots(
+                    script,
+                    EU,
+                    ThawedMoveRecoveryTest.replaceCustomerSnapshots(
+                            script, losesDebit ? beforeTransfer : beforeErasure, payeeCopies),
+                    true);
+            script.cluster.machines.forEach(
+                    machine -> machine.clock.skipTime(Duration.ofDays(2).toMillis()));
+            script.cluster.network.timeSkipCount++;
+
+            script.recoverJurisdiction(EU, endLoss);
+
+            assertThat(transfers.findBalance(EU, transfers.payer))
+                    .isEqualTo(losesDebit ? Optional.empty() : Optional.of(90L));
+        });
+    }
+
+    @Test
+    void findsLostPartWhoseCounterpartWasErasedAbroad() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> copies = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            erasePayee(script, US);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
+
+            assertThat(transfers.findBalance(EU, transfers.payer)).isIn(Optional.empty(), Optional.of(90L));
+            assertThat(script.cluster
+                            .getRecoveryOperator(EU)
+                            .searchResults
+                            .getLast()
+                            .uncheckedCustomers())
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An erasure cannot keep links that are unreadable",
+            withExceptions = KnownBugException.class)
+    void findsLostPartWhoseCounterpartWasErasedAfterDamage() {
+        Optional<Long> balance = findBalanceAfterLostDebit(transfers -> {
+            DamageRepairTest.markDamagedEverywhere(transfers.script);
+            transfers.script.waitForMove(
+                    RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING);
+        });
+
         KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(85L)));
+    }
+
+    @Test
+    void tombstoneKeepsOneLinkPerCounterpartUntilItExpires() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            for (int count = 0; count < 3; count++) {
+                assertThat(transfers.pay(10, "").failure()).isNull();
+            }
+            erasePayee(script, EU);
+
+            TransactionSearchTest.skipTime(script, Duration.ofHours(23));
+            assertThat(listErasedLinks(transfers.getHeader(transfers.payee))).hasSize(1);
+
+            TransactionSearchTest.skipTime(script, Duration.ofHours(2));
+            assertThat(listErasedLinks(transfers.getHeader(transfers.payee))).isEmpty();
+            assertThat(transfers.getHeader(transfers.payee).getFirstDeadlineMillis())
+                    .isZero();
+        });
+    }
+
+    /** A seed would copy the links to the nodes, without their expiry time. */
+    @Test
+    void seededTombstoneHasNoLinks() {
+        BackupScript.run(backups -> {
+            TransferScript transfers = backups.transfers;
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            erasePayee(backups.script, EU);
+            assertThat(listErasedLinks(transfers.getHeader(transfers.payee))).hasSize(1);
+
+            backups.restoreJurisdiction(EU, backups.waitForRestorePoint(EU));
+
+            assertThat(listErasedLinks(transfers.getHeader(transfers.payee))).isEmpty();
+        });
     }
 
     @Test
@@ -142,6 +244,21 @@ class SearchCoverageTest {
             balances.add(transfers.findBalance(EU, transfers.payer));
         });
         return balances.getLast();
+    }
+
+    private static void runWithTwoPartitions(Consumer<TransferScript> steps) {
+        TransferScript.run(
+                ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, steps);
+    }
+
+    private static void erasePayee(FaultScript script, int jurisdiction) {
+        script.waitForMove(RegionRecoveryTest.startErasure(script, jurisdiction), MoveState.MOVE_STATE_DONE);
+        script.runForMillis(2_000);
+    }
+
+    private static List<TransactionLink> listErasedLinks(CustomerHeader tombstone) {
+        assertThat(tombstone.getPlacement().getErased()).isTrue();
+        return tombstone.getPlacement().getMovesList().getLast().getErasedLinksList();
     }
 
     private static void restorePayee(TransferScript transfers, long balance) {

@@ -10,7 +10,6 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.disk.SimulatedDisk;
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The destination of a move is recovered from a complete copy, after which the source had served the customer again. */
 class ThawedMoveRecoveryTest {
@@ -59,9 +57,6 @@ class ThawedMoveRecoveryTest {
 
     /** The source's recovery has the payer's part, but only a state of the payee from before the transfer. */
     @Test
-    @ExpectedToFail(
-            value = "No jurisdiction remembers the version at the move's commit",
-            withExceptions = KnownBugException.class)
     void servesNoHalfTransferIfSourceHasLostWriteAfterThaw() {
         TransferScript.run(
                 ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, transfers -> {
@@ -72,29 +67,36 @@ class ThawedMoveRecoveryTest {
                     assertThat(transfers.pay(10, "").results()).hasSize(2);
                     script.healLinks();
                     script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
-                    ForgottenMoveRecoveryTest.recoverBackups(script, takeBackupWithOldCustomer(script, thawed));
+                    ForgottenMoveRecoveryTest.recoverBackups(
+                            script,
+                            new Backup(
+                                    EU,
+                                    replaceCustomerSnapshots(
+                                            script, RegionRecoveryTest.takeSnapshots(script, EU), thawed)));
                     assertThat(transfers.findTotal(US)).contains(TransferScript.INITIAL_BALANCE);
 
                     ForgottenMoveRecoveryTest.recoverBackups(script, prepared);
 
-                    Optional<Long> total = transfers.findTotal(US);
-                    KnownBugException.checkPromise(() ->
-                            assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+                    assertThat(transfers.findTotal(US))
+                            .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
                 });
     }
 
-    /** Returns the present disks of {@code eu}, with {@code oldSnapshots} for the replicas of the script's customer. */
-    private static Backup takeBackupWithOldCustomer(FaultScript script, List<SimulatedDisk.Snapshot> oldSnapshots) {
-        List<SimulatedDisk.Snapshot> snapshots = new ArrayList<>(RegionRecoveryTest.takeSnapshots(script, EU));
+    /** Returns the {@code otherSnapshots} of {@code eu}, with {@code customerSnapshots} for the replicas of the script's customer. */
+    static List<SimulatedDisk.Snapshot> replaceCustomerSnapshots(
+            FaultScript script,
+            List<SimulatedDisk.Snapshot> otherSnapshots,
+            List<SimulatedDisk.Snapshot> customerSnapshots) {
+        List<SimulatedDisk.Snapshot> snapshots = new ArrayList<>(otherSnapshots);
         Topology topology = script.cluster.maps.getTopology();
         List<Integer> nodeIds =
                 script.cluster.listNodes(EU).stream().map(node -> node.nodeId).toList();
         for (Topology.Replica replica : topology.listReplicas(
                 script.cluster.maps.getMap(EU), topology.getPartition(script.customer.digest()))) {
             int index = nodeIds.indexOf(replica.nodeId());
-            snapshots.set(index, oldSnapshots.get(index));
+            snapshots.set(index, customerSnapshots.get(index));
         }
-        return new Backup(EU, snapshots);
+        return snapshots;
     }
 
     /** Returns the disks of {@code us} with a prepared copy. Its links to {@code eu} stay cut. */
