@@ -9,6 +9,11 @@
 **Fix.** Once no replica can repair the decider, an inquiry looks up the one record with `RecordStore.salvageRecord`. A record that passes its checksum proves the commit.
 Its absence aborts the transaction only if the lookup has met no damage and the replica lacks no change.
 
-**Limit.** If the decision itself is unreadable, nothing tells a commit from an abort, and either guess could halve a transfer. The other replicas' damaged copies are not asked.
+If the decision itself is unreadable, nothing tells a commit from an abort. The other customers then only timed out, and the decider's restore aborted their parts without a trace, which could halve a transfer.
+Now the node whose inquiry gets `records_damaged` quarantines its customer as `partial_transaction`. The intent stays, so a repair can still commit it, and the mark outlasts its abort.
+
+**Cost.** After such a repair, the operator must release those customers. The step `report_unreadable_decision` is new; a node of 0.4.0 refuses it, and keeps the old behavior.
+
+**Limit.** The other replicas' damaged copies are not asked. A customer whose partition is unavailable from the damage until the decider's restore makes no inquiry in that time, and gets no mark.
 
 **Tests.** `DamagedDeciderTest` and `SegmentStoreSalvageTest.lookupFindsRecordOrReportsItsLoss`.

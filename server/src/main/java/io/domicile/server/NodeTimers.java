@@ -1,5 +1,7 @@
 package io.domicile.server;
 
+import io.domicile.client.ErrorCode;
+import io.domicile.client.DomicileException;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.BalancerSettings;
@@ -93,7 +95,8 @@ final class NodeTimers implements AutoCloseable {
     void startWorkAgent(ShardRunner shard, DomicileClient client) {
         WorkAgent agent = new WorkAgent(
                 client.getJurisdiction(),
-                request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult));
+                request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult),
+ error -> error instanceof DomicileException failure && failure.getCode() == ErrorCode.RECORDS_DAMAGED);
         scheduleRounds(
                 WorkAgent.TICK_MILLIS,
                 () -> shard.pollDueCustomers(agent.getFreeTaskCount()).thenAccept(agent::startWork));

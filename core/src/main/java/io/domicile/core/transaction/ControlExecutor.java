@@ -77,7 +77,7 @@ public final class ControlExecutor {
 
     /** Returns whether {@code control} reads records of the customer with {@code work}, and must wait for their repair. */
     public static boolean needsIntactRecords(TransactionControl control, Work work, boolean isUnrepairable) {
-        if (control.hasInquire() && isUnrepairable) {
+        if ((control.hasInquire() && isUnrepairable) || control.hasReportUnreadableDecision()) {
             return false;
         }
         return control.hasResolve()
@@ -92,7 +92,11 @@ public final class ControlExecutor {
      */
     public Response.@Nullable Builder checkClientStep(OwnedCustomer customer, TransactionControl control) {
         Resolve resolve = control.getResolve();
-        if (resolve.getDecisionTime() != 0
+        if (control.hasReportUnreadableDecision()) {
+            return Response.newBuilder()
+                    .setFailure(Requests.createFailure(
+                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "only a node may send report_unreadable_decision"));
+        } else if (resolve.getDecisionTime() != 0
                 && links.isFromEarlierIncarnation(resolve.getId().getIncarnation())) {
             return Response.newBuilder()
                     .setFailure(Requests.createFailure(
@@ -133,6 +137,7 @@ public final class ControlExecutor {
             return switch (control.getStepCase()) {
                 case RESOLVE -> resolveIntent(customer, control.getResolve(), responder);
                 case INQUIRE -> answerInquiry(customer, control.getInquire(), responder);
+                case REPORT_UNREADABLE_DECISION -> markUndecidablePart(customer, control.getReportUnreadableDecision(), responder);
                 default -> forgetDecisions(customer, control.getForget(), responder);
             };
         } finally {
@@ -269,6 +274,17 @@ public final class ControlExecutor {
         digests.addAll(Digest.joinHalves(intent.getParticipantDigestsList()));
         digests.remove(customer.getDigest());
         return Digest.splitHalves(digests);
+    }
+
+    /** A restore or an erasure of the decider aborts the intent although it may have committed, so the mark must precede that. */
+    private boolean markUndecidablePart(OwnedCustomer customer, TransactionId id, Consumer<Response.Builder> responder) {
+        if (!hasIntent(Works.getWork(header), id)
+                || !Customers.isResident(customer.getPlacement())
+                || Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_PARTIAL_TRANSACTION)) {
+            return answerAfterPending(customer, 0, responder);
+        }
+        customer.propose(AuditExecutor.createMark(customer), createCompletion(createResult(0), responder));
+        return true;
     }
 
     private boolean answerInquiry(OwnedCustomer customer, Inquire inquiry, Consumer<Response.Builder> responder) {

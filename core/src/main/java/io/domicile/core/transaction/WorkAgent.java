@@ -1,5 +1,8 @@
 package io.domicile.core.transaction;
 
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.Objects;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
@@ -42,10 +45,12 @@ public final class WorkAgent {
 
     private final String jurisdiction;
     private final Function<Request, CompletableFuture<ControlResult>> sender;
+    private final Predicate<Throwable> isDamageError;
     private final Set<Task> runningTasks = ConcurrentHashMap.newKeySet();
 
-    /** A future of {@code sender} fails if its request does. */
-    public WorkAgent(String jurisdiction, Function<Request, CompletableFuture<ControlResult>> sender) {
+    /** A future of {@code sender} fails if its request does. {@code isDamageError} recognizes the cause for {@code records_damaged}. */
+    public WorkAgent(String jurisdiction, Function<Request, CompletableFuture<ControlResult>> sender, Predicate<Throwable> isDamageError) {
+        this.isDamageError = isDamageError;
         this.jurisdiction = jurisdiction;
         this.sender = sender;
     }
@@ -82,9 +87,19 @@ public final class WorkAgent {
                 .setBallot(intent.getBallot())
                 .setSearchedTime(searchedTime);
         return sendControl(decider, TransactionControl.newBuilder().setInquire(inquiry))
+                .exceptionallyCompose(error -> reportFailedInquiry(digest, intent, error))
                 .thenCompose(result -> result.getSearchedTime() != 0
                         ? completeIntent(digest, intent, result.getSearchedTime())
                         : resolveIntent(digest, intent.getTransactionId(), result.getDecisionTime()));
+    }
+
+    /** Quarantines the customer if {@code error} shows that the decision is unreadable. The result always fails. */
+    private CompletableFuture<ControlResult> reportFailedInquiry(Digest digest, Intent intent, Throwable error) {
+        Throwable cause = error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
+        return isDamageError.test(cause)
+                ? sendControl(digest, TransactionControl.newBuilder().setReportUnreadableDecision(intent.getTransactionId()))
+                        .thenCompose(_ -> CompletableFuture.failedFuture(error))
+                : CompletableFuture.failedFuture(error);
     }
 
     private CompletableFuture<ControlResult> completeDecisions(Digest decider) {

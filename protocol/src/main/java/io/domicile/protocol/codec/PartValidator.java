@@ -64,7 +64,7 @@ final class PartValidator {
             case FORGET ->
                 control.getForget().getIdsCount() <= Limits.MAX_DECISIONS_PER_REQUEST
                         && control.getForget().getIdsList().stream().allMatch(PartValidator::isValid);
-            case AWAIT_RELEASE -> true;
+            case AWAIT_RELEASE, REPORT_UNREADABLE_DECISION -> true;
             case LIST_DECISIONS ->
                 control.getListDecisions() > 0 && control.getListDecisions() <= Limits.MAX_DECISIONS_PER_REQUEST;
             case STEP_NOT_SET -> false;

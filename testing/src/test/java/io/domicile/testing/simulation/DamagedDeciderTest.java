@@ -3,6 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
@@ -36,10 +37,7 @@ class DamagedDeciderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the decider's record tells a commit from an abort",
-            withExceptions = KnownBugException.class)
-    void releasesOtherPartIfDecisionIsUnreadableOnEveryReplica() {
+    void quarantinesOtherPartIfDecisionIsUnreadableOnEveryReplica() {
         TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
             FaultScript script = transfers.script;
             transfers.setAgentsPaused(true);
@@ -64,9 +62,18 @@ class DamagedDeciderTest {
             Response read = ExpirySteps.sendRequest(
                     script, TransferScript.createRead(transfers.payer).build());
 
-            KnownBugException.throwIf(
-                    read.hasFailure() && read.getFailure().getCode() != FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                    "the payer is neither served nor quarantined: " + read);
+            assertThat(read.getFailure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+            assertThat(read.getFailure().getDetail()).contains("partial_transaction");
+
+            // The restore aborts the debit, and its records have the credit.
+            Request restore = PartialTransactionTest.createRestore(transfers.payee, 10).build();
+            assertThat(ExpirySteps.sendRequest(script, restore)).matches(Response::hasPlacement);
+            script.waitUntil(() -> !transfers.getHeader(transfers.payer).getWork().hasIntent());
+            assertThat(transfers.findBalance(EU, transfers.payer)).isEmpty();
+
+            Request correction = PartialTransactionTest.createRestore(transfers.payer, 90).build();
+            assertThat(ExpirySteps.sendRequest(script, correction)).matches(Response::hasPlacement);
+            assertThat(transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
         });
     }
 }

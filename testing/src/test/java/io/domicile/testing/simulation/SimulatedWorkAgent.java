@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Topology;
@@ -13,6 +14,10 @@ import java.util.stream.Stream;
 
 /** The host of the production work agents of one node's process. Their client starts with their first request. */
 final class SimulatedWorkAgent {
+    private static final class DamageException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final Cluster cluster;
     private final SimulatedNode node;
     private final List<WorkAgent> agents;
@@ -24,7 +29,7 @@ final class SimulatedWorkAgent {
         this.cluster = cluster;
         this.node = node;
         agents = Stream.generate(
-                        () -> new WorkAgent(Scenario.JURISDICTIONS.get(node.machine.jurisdiction), this::sendRequest))
+                        () -> new WorkAgent(Scenario.JURISDICTIONS.get(node.machine.jurisdiction), this::sendRequest, DamageException.class::isInstance))
                 .limit(cluster.scenario.topology().shardCount())
                 .toList();
         scheduleRound();
@@ -86,7 +91,9 @@ final class SimulatedWorkAgent {
                 future.completeExceptionally(new SimulatedCatalogStore.RequestException("the script fails it"));
             } else if (!stopped) {
                 getClient().submit(request, null, response -> {
-                    if (response.hasFailure()) {
+                    if (response.getFailure().getCode() == FailureCode.FAILURE_CODE_RECORDS_DAMAGED) {
+                        future.completeExceptionally(new DamageException());
+                    } else if (response.hasFailure()) {
                         future.completeExceptionally(new SimulatedCatalogStore.RequestException(
                                 response.getFailure().getDetail()));
                     } else {
