@@ -1136,7 +1136,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/FeedEvent"}
         cursor: {type: string, description: The position after this page. It can encode a record key.}
-        start_time: {type: integer, format: int64, description: The earliest cut of the range. It rises until resolved_time is above 0.}
+        start_time: {type: integer, format: int64, description: The earliest cut of the range. Departures and snapshots raise it. While it exceeds resolved_time there is no cut.}
         resolved_time: {type: integer, format: int64, description: The pages so far have every change of the range that takes effect up to this time.}
     CustomerChanges:
       type: object

@@ -15,7 +15,7 @@
 ## An erased party
 
 **Fix.** From level 2 on, an erasure keeps the newest link with each of the latest counterparts in its `Move`, up to 2 KiB (`ErasedLinks`). So does one that a recovery repeats. The search reads them here and across the border.
-The change to `done` sets the header's deadline, at which the expiry sweeper removes them, but not while a search is pending. A backup omits them, because a seed clears that deadline.
+The change to `done` sets the header's deadline, at which the expiry sweeper removes them, but not while a search is pending. A seed omits them: it clears that deadline, and has its own audit.
 They reveal nothing that the counterparts' own links do not, and expire with those.
 
 **Tests.** In `SearchCoverageTest`, `findsLostPartWhoseCounterpartWasErased`, `findsLostPartWhoseCounterpartWasErasedAbroad` and `quarantinesCounterpartOfErasedPartyOnlyIfItsPartIsLost`.

@@ -69,7 +69,7 @@ final class FeedReader implements FeedCollector.Sender {
                 .thenApply(page -> new FeedPage(
                         page.events().stream().map(FeedReader::decodeEvent).toList(),
                         encodeCursor(page.cursor()),
-                        page.cursor().getStartTime(),
+                        FeedPosition.getEarliestCutTime(page.cursor()),
                         page.cursor().getResolvedTime())));
     }
 

@@ -1,8 +1,8 @@
 package io.domicile.server;
 
-import io.domicile.client.ErrorCode;
-import io.domicile.client.DomicileException;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.CatalogAgent;
@@ -96,7 +96,7 @@ final class NodeTimers implements AutoCloseable {
         WorkAgent agent = new WorkAgent(
                 client.getJurisdiction(),
                 request -> OperatorCalls.sendRequest(client, request).thenApply(Response::getControlResult),
- error -> error instanceof DomicileException failure && failure.getCode() == ErrorCode.RECORDS_DAMAGED);
+                error -> error instanceof DomicileException failure && failure.getCode() == ErrorCode.RECORDS_DAMAGED);
         scheduleRounds(
                 WorkAgent.TICK_MILLIS,
                 () -> shard.pollDueCustomers(agent.getFreeTaskCount()).thenAccept(agent::startWork));

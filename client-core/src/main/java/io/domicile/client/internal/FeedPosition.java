@@ -3,6 +3,8 @@ package io.domicile.client.internal;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.FeedWindow;
@@ -60,6 +62,11 @@ public final class FeedPosition {
         return encodeTimes(cursor, fromTimes, openingTimes);
     }
 
+    /** Returns the earliest cut of the events before {@code cursor}. It can exceed the resolved time. */
+    public static long getEarliestCutTime(FeedCursor cursor) {
+        return Math.max(cursor.getStartTime(), cursor.getReplacedTime());
+    }
+
     FeedCursor toCursor() {
         return encodeTimes(cursor, fromTimes, minEndTimes);
     }
@@ -99,6 +106,7 @@ public final class FeedPosition {
     /** Advances past {@code page}, which answers the request of the current partition. */
     void passPage(Topology topology, ChangePage page) {
         FeedWindow window = page.getWindow();
+        cursor.setReplacedTime(Math.max(cursor.getReplacedTime(), computeReplacedTime(page)));
         if (cursor.getResolvedTime() == 0 && fromTimes[cursor.getNextOffset()] == 0) {
             // The first snapshots lack records until then.
             page.getEventsList()
@@ -142,6 +150,19 @@ public final class FeedPosition {
         } else {
             cursor.setNextOffset(offset + 1).setRoundResolvedTime(resolvedTime);
         }
+    }
+
+    /** Returns the time up to which the events of {@code page} may have replaced changes, or 0. */
+    private static long computeReplacedTime(ChangePage page) {
+        FeedWindow window = page.getWindow();
+        // It covers the departures and the postponed snapshots, whose times can exceed the window's end_time.
+        long replacedTime = window.getNextMinEndTime();
+        for (ChangeEvent event : page.getEventsList()) {
+            if (event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT && !event.getIsCreation()) {
+                replacedTime = Math.max(replacedTime, event.getLast() ? event.getCompleteTime() : window.getEndTime());
+            }
+        }
+        return replacedTime;
     }
 
     /** Returns whether the list has omitted customers of {@code partition} earlier, and now has room for all that are damaged. */

@@ -2,6 +2,7 @@ package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
+import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
@@ -29,8 +30,12 @@ final class SeedHeaders {
     /** Returns null for a customer who {@link #isOmitted}. {@code customer} is a first part. */
     static @Nullable CustomerHeader createHeader(BackupCustomer customer, boolean mayBePartial) {
         CustomerHeader newest = customer.getHeader();
-        CustomerHeader.Builder header =
-                newest.toBuilder().clearFirstDeadlineMillis().clearJournalExpiryMillis();
+        // The links of an erased customer can be later than the seed's time, and SeedAudit has checked its
+        // transactions.
+        CustomerHeader.Builder header = newest.toBuilder()
+                .clearFirstDeadlineMillis()
+                .clearJournalExpiryMillis()
+                .setPlacement(ErasedLinks.removeLinks(newest.getPlacement()));
         Placement.Builder placement = header.getPlacementBuilder();
         Residence residence = placement.getResidence();
         if (Customers.isResident(newest)) {

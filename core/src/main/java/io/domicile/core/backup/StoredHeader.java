@@ -2,7 +2,6 @@ package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.partition.Customers;
-import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.BackupChain;
@@ -93,7 +92,7 @@ record StoredHeader(
                         | (hasOpenChain ? 1 : 0))
                 .clearHasUnfinishedMoves()
                 .clearWork();
-        Placement placement = ErasedLinks.removeLinks(source.getPlacement());
+        Placement placement = source.getPlacement();
         if (pendingPurge == null) {
             return stored.setPlacement(placement).build();
         }

@@ -265,7 +265,8 @@ final class PageWriter {
                     .setCustomerId(customerId)
                     .setFirst(true)
                     .setLast(true)
-                    .setCompleteTime(next.time());
+                    .setCompleteTime(next.time())
+                    .setIsCreation(true);
             addSystemRecords(event, next);
             if (links != null) {
                 event.setLinksAfterTime(0);

@@ -95,7 +95,8 @@ public final class ControlExecutor {
         if (control.hasReportUnreadableDecision()) {
             return Response.newBuilder()
                     .setFailure(Requests.createFailure(
-                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT, "only a node may send report_unreadable_decision"));
+                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                            "only a node may send report_unreadable_decision"));
         } else if (resolve.getDecisionTime() != 0
                 && links.isFromEarlierIncarnation(resolve.getId().getIncarnation())) {
             return Response.newBuilder()
@@ -137,7 +138,8 @@ public final class ControlExecutor {
             return switch (control.getStepCase()) {
                 case RESOLVE -> resolveIntent(customer, control.getResolve(), responder);
                 case INQUIRE -> answerInquiry(customer, control.getInquire(), responder);
-                case REPORT_UNREADABLE_DECISION -> markUndecidablePart(customer, control.getReportUnreadableDecision(), responder);
+                case REPORT_UNREADABLE_DECISION ->
+                    markUndecidablePart(customer, control.getReportUnreadableDecision(), responder);
                 default -> forgetDecisions(customer, control.getForget(), responder);
             };
         } finally {
@@ -277,7 +279,8 @@ public final class ControlExecutor {
     }
 
     /** A restore or an erasure of the decider aborts the intent although it may have committed, so the mark must precede that. */
-    private boolean markUndecidablePart(OwnedCustomer customer, TransactionId id, Consumer<Response.Builder> responder) {
+    private boolean markUndecidablePart(
+            OwnedCustomer customer, TransactionId id, Consumer<Response.Builder> responder) {
         if (!hasIntent(Works.getWork(header), id)
                 || !Customers.isResident(customer.getPlacement())
                 || Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_PARTIAL_TRANSACTION)) {

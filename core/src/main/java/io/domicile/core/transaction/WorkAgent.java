@@ -1,8 +1,5 @@
 package io.domicile.core.transaction;
 
-import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
-import java.util.Objects;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
@@ -16,10 +13,13 @@ import io.domicile.protocol.wire.StoredDecision;
 import io.domicile.protocol.wire.TransactionControl;
 import io.domicile.protocol.wire.TransactionId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,10 @@ public final class WorkAgent {
     private final Set<Task> runningTasks = ConcurrentHashMap.newKeySet();
 
     /** A future of {@code sender} fails if its request does. {@code isDamageError} recognizes the cause for {@code records_damaged}. */
-    public WorkAgent(String jurisdiction, Function<Request, CompletableFuture<ControlResult>> sender, Predicate<Throwable> isDamageError) {
+    public WorkAgent(
+            String jurisdiction,
+            Function<Request, CompletableFuture<ControlResult>> sender,
+            Predicate<Throwable> isDamageError) {
         this.isDamageError = isDamageError;
         this.jurisdiction = jurisdiction;
         this.sender = sender;
@@ -95,9 +98,12 @@ public final class WorkAgent {
 
     /** Quarantines the customer if {@code error} shows that the decision is unreadable. The result always fails. */
     private CompletableFuture<ControlResult> reportFailedInquiry(Digest digest, Intent intent, Throwable error) {
-        Throwable cause = error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
+        Throwable cause =
+                error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
         return isDamageError.test(cause)
-                ? sendControl(digest, TransactionControl.newBuilder().setReportUnreadableDecision(intent.getTransactionId()))
+                ? sendControl(
+                                digest,
+                                TransactionControl.newBuilder().setReportUnreadableDecision(intent.getTransactionId()))
                         .thenCompose(_ -> CompletableFuture.failedFuture(error))
                 : CompletableFuture.failedFuture(error);
     }

@@ -3,15 +3,13 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
-import io.domicile.testing.KnownBugException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
@@ -66,12 +64,15 @@ class DamagedDeciderTest {
             assertThat(read.getFailure().getDetail()).contains("partial_transaction");
 
             // The restore aborts the debit, and its records have the credit.
-            Request restore = PartialTransactionTest.createRestore(transfers.payee, 10).build();
+            Request restore =
+                    PartialTransactionTest.createRestore(transfers.payee, 10).build();
             assertThat(ExpirySteps.sendRequest(script, restore)).matches(Response::hasPlacement);
-            script.waitUntil(() -> !transfers.getHeader(transfers.payer).getWork().hasIntent());
+            script.waitUntil(
+                    () -> !transfers.getHeader(transfers.payer).getWork().hasIntent());
             assertThat(transfers.findBalance(EU, transfers.payer)).isEmpty();
 
-            Request correction = PartialTransactionTest.createRestore(transfers.payer, 90).build();
+            Request correction =
+                    PartialTransactionTest.createRestore(transfers.payer, 90).build();
             assertThat(ExpirySteps.sendRequest(script, correction)).matches(Response::hasPlacement);
             assertThat(transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
         });

@@ -1,18 +1,22 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.FeedCollector;
+import io.domicile.client.internal.FeedPosition;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.FeedCursor;
+import io.domicile.protocol.wire.Move;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
-import io.domicile.testing.KnownBugException;
+import io.domicile.protocol.wire.RestoreRecords;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** States that a reader of the feed can have, and that the store never had. */
 class FeedConsistencyTest {
@@ -43,8 +47,8 @@ class FeedConsistencyTest {
         });
     }
 
+    /** Like {@code backup restore}, it ends the restore of each party only once both have their records. */
     @Test
-    @ExpectedToFail(value = "A restore commits each customer separately", withExceptions = KnownBugException.class)
     void cutHasRestoreOfBothPartiesOrOfNeither() {
         BackupScript.run(backups -> {
             TransferScript transfers = backups.transfers;
@@ -53,15 +57,54 @@ class FeedConsistencyTest {
             backups.waitForRestorePoint(EU);
             FeedCursor cursor = openFeed(backups.script, false);
 
-            backups.restoreCustomer(transfers.payer, restoreTime);
-            backups.restoreCustomer(transfers.payee, restoreTime);
+            RestoreRecords.Builder payerPart =
+                    backups.startRestore(transfers.payer, restoreTime, /* commandNonce= */ 1);
+            RestoreRecords.Builder payeePart =
+                    backups.startRestore(transfers.payee, restoreTime, /* commandNonce= */ 1);
+            backups.sendRestore(transfers.payer, payerPart);
+            backups.sendRestore(transfers.payee, payeePart);
+            backups.script.runForMillis(2_000);
 
-            List<Long> cutTimes = readEvents(backups.script, cursor).stream()
-                    .map(event ->
-                            event.hasCommittedPart() ? event.getCommittedPart().getDecisionTime() : event.getTime())
+            FeedCollector.Page result = readToPresent(backups.script, cursor);
+            List<Long> restoreTimes = result.events().stream()
+                    .filter(ChangeEvent::getLast)
+                    .map(ChangeEvent::getTime)
                     .toList();
-            assertThat(cutTimes).hasSize(2);
-            KnownBugException.checkPromise(() -> assertThat(cutTimes).containsOnly(cutTimes.getFirst()));
+            assertThat(restoreTimes).hasSize(2);
+            assertFirstCutCovers(result.cursor(), Collections.max(restoreTimes));
+        });
+    }
+
+    @Test
+    void noCutLiesBetweenTransferAndDepartureThatReplacesItsPart() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, false);
+            assertThat(backups.transfers.pay(10, "").failure()).isNull();
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            FeedCollector.Page result = readToPresent(script, cursor);
+
+            assertThat(result.events())
+                    .filteredOn(ChangeEvent::hasCommittedPart)
+                    .hasSize(1);
+            Move departure =
+                    backups.transfers.getHeader(script.customer).getPlacement().getMoves(0);
+            assertFirstCutCovers(result.cursor(), departure.getDepartureTime());
+        });
+    }
+
+    @Test
+    void creationKeepsEarlierCuts() {
+        BackupScript.runWithoutPayee(backups -> {
+            FaultScript script = backups.script;
+            FeedCursor cursor = openFeed(script, false);
+            script.initializeCustomer();
+
+            FeedCollector.Page result = readToPresent(script, cursor);
+
+            assertThat(result.events()).anyMatch(ChangeEvent::getFirst);
+            assertThat(FeedPosition.getEarliestCutTime(result.cursor())).isEqualTo(cursor.getStartTime());
         });
     }
 
@@ -105,12 +148,8 @@ class FeedConsistencyTest {
         });
     }
 
-    /** The times between the two writes are cuts. */
     @Test
-    @ExpectedToFail(
-            value = "A snapshot has only the newest state of each record",
-            withExceptions = KnownBugException.class)
-    void hasStateThatSnapshotAfterPurgeSpans() {
+    void noCutLiesBetweenWritesThatSnapshotAfterPurgeSpans() {
         BackupScript.run(backups -> {
             FaultScript script = backups.script;
             FeedCursor cursor = openFeed(script, false);
@@ -119,14 +158,19 @@ class FeedConsistencyTest {
             script.write(EU, "key", "second");
             script.runForMillis(2_000);
 
-            List<String> values = readEvents(script, cursor).stream()
-                    .flatMap(event -> event.getMutationsList().stream())
-                    .map(record -> record.getValue().toStringUtf8())
-                    .toList();
+            FeedCollector.Page result = readToPresent(script, cursor);
 
-            assertThat(values).anyMatch(value -> value.contains("second"));
-            KnownBugException.checkPromise(() -> assertThat(values).anyMatch(value -> value.contains("first")));
+            ChangeEvent lastEvent = result.events().getLast();
+            assertThat(lastEvent.getMutationsList())
+                    .anyMatch(record -> record.getValue().toStringUtf8().contains("second"));
+            assertFirstCutCovers(result.cursor(), lastEvent.getTime());
         });
+    }
+
+    /** Requires that {@code cursor} has a cut, and none before {@code minTime}. */
+    private static void assertFirstCutCovers(FeedCursor cursor, long minTime) {
+        assertThat(minTime).isPositive();
+        assertThat(FeedPosition.getEarliestCutTime(cursor)).isBetween(minTime, cursor.getResolvedTime());
     }
 
     private static FeedCursor openFeed(FaultScript script, boolean startsWithSnapshot) {
@@ -137,8 +181,12 @@ class FeedConsistencyTest {
                 .getFirst();
     }
 
-    /** Reads until the resolved time has passed the present time. */
     private static List<ChangeEvent> readEvents(FaultScript script, FeedCursor startCursor) {
+        return readToPresent(script, startCursor).events();
+    }
+
+    /** Reads until the resolved time has passed the present time, and joins the pages. */
+    private static FeedCollector.Page readToPresent(FaultScript script, FeedCursor startCursor) {
         long endTime = (ExpirySteps.getWallMillis(script) + 1_000) * 1_000;
         List<ChangeEvent> events = new ArrayList<>();
         FeedCursor[] cursor = {startCursor};
@@ -148,7 +196,7 @@ class FeedConsistencyTest {
             cursor[0] = page.cursor();
             return cursor[0].getResolvedTime() >= endTime;
         });
-        return events;
+        return new FeedCollector.Page(events, cursor[0]);
     }
 
     private static FeedCollector.Page readPage(FaultScript script, FeedCursor cursor) {

@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.client.internal.FeedCollector;
+import io.domicile.client.internal.FeedPosition;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
@@ -250,6 +251,11 @@ final class FeedConsumer implements FeedCollector.Sender {
         if (time > previousTime) {
             checkCut(time);
             checkCut(previousTime == 0 ? time : random.nextLong(previousTime, time));
+        }
+        long earliestTime = FeedPosition.getEarliestCutTime(cursor);
+        if (time > 0 && earliestTime <= time) {
+            copies.values().forEach(copy -> copy.checkReportedCut(earliestTime));
+            copies.values().forEach(copy -> copy.checkReportedCut(time));
         }
     }
 

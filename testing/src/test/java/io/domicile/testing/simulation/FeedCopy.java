@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.partition.Customers;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
@@ -31,6 +32,9 @@ final class FeedCopy {
     /** No earlier cut is exact for this customer. */
     private long completeTime;
 
+    /** The last page of a snapshot or the last departure; null before the first. */
+    private ChangeEvent lastReplacement;
+
     /** With a {@code startTime} other than 0, the consumer knows the state of that time from elsewhere. */
     FeedCopy(Environment environment, AppliedHistory history, Customer customer, long startTime) {
         this.environment = environment;
@@ -53,6 +57,7 @@ final class FeedCopy {
             default -> applyDeparture(event);
         }
         hasEvent = true;
+        lastReplacement = event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_CHANGE ? lastReplacement : event;
     }
 
     boolean isExactAt(long time) {
@@ -69,6 +74,25 @@ final class FeedCopy {
         requireFeed(
                 !isExactAt(time) || Objects.equals(findRecords(time), findExpectedRecords(time)),
                 "has other records than the history at cut " + time);
+    }
+
+    /** Requires that the copy is exact at a {@code time} that the feed reports as a cut, unless the customer cannot be read or is created later. */
+    void checkReportedCut(long time) {
+        environment.addCount("feed_reported_cuts_verified", 1);
+        if (isExactAt(time)) {
+            checkCut(time);
+        } else if (lastReplacement != null && lastReplacement.getIsCreation()) {
+            requireFeed(findExpectedRecords(time) == null, "has a creation after its residence at cut " + time);
+        } else {
+            boolean isPostponed = lastReplacement != null
+                    && lastReplacement.getType() == ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT
+                    && lastReplacement.getCustomerId().isEmpty();
+            boolean isDamaged = isPostponed && !lastReplacement.getFirst();
+            boolean isQuarantined = isPostponed
+                    && Quarantine.isQuarantined(
+                            history.getState(customer.digest(), time).header().getPlacement());
+            requireFeed(isDamaged || isQuarantined, "lacks changes at the reported cut " + time);
+        }
     }
 
     /** Returns how much transfers have added to the customer's wallet at a cut, according to the feed. */

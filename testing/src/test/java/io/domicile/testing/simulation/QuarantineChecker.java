@@ -12,6 +12,7 @@ import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionId;
 import io.domicile.protocol.wire.Work;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
@@ -33,6 +34,13 @@ final class QuarantineChecker {
     private final Set<Key> orderedDuplicateErasures = new HashSet<>();
     private final Map<Key, UnprovenCopyEvidence> evidenceByKey = new HashMap<>();
     private final Set<Digest> transactionParticipants = new HashSet<>();
+
+    /** The transactions whose deciders have answered an inquiry with {@code records_damaged}. */
+    private final Set<TransactionId> undecidableTransactions = new HashSet<>();
+
+    /** The customers who have had an intent of one of those since that answer. */
+    private final Set<Key> undecidableParticipants = new HashSet<>();
+
     private final int[] lossCounts = new int[Scenario.JURISDICTIONS.size()];
     private final Set<Integer> recoveringJurisdictions = new HashSet<>();
     private final Set<Integer> jurisdictionsWithAgents = new HashSet<>();
@@ -66,6 +74,10 @@ final class QuarantineChecker {
         }
     }
 
+    void observeUnreadableDecision(TransactionId id) {
+        undecidableTransactions.add(id);
+    }
+
     void observeLoggedChange(int jurisdiction, LoggedChange change) {
         Work work = change.change().getHeader().getWork();
         if (work.hasIntent() || work.getOpenDecisionCount() > 0) {
@@ -86,6 +98,9 @@ final class QuarantineChecker {
         boolean hasSameReason = Quarantine.getReason(previous) == Quarantine.getReason(placement);
         states.put(key, new State(header, hasSameReason ? state.sinceMillis() : environment.events.getNowMillis()));
         collectEvidence(key, header);
+        if (undecidableTransactions.contains(header.getWork().getIntent().getTransactionId())) {
+            undecidableParticipants.add(key);
+        }
         for (QuarantineReason reason : placement.getQuarantineReasonsList()) {
             require(
                     isPossible(reason, key, header),
@@ -175,7 +190,9 @@ final class QuarantineChecker {
                                 .justifiesQuarantine(
                                         header, Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
-                lossCounts[jurisdiction] > 0 || mayHaveForeignFinding(key.digest());
+                lossCounts[jurisdiction] > 0
+                        || mayHaveForeignFinding(key.digest())
+                        || undecidableParticipants.contains(key);
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;
         };

@@ -145,7 +145,7 @@ class SearchCoverageTest {
         });
     }
 
-    /** A seed would copy the links to the nodes, without their expiry time. */
+    /** A seed clears the expiry time of the links. */
     @Test
     void seededTombstoneHasNoLinks() {
         BackupScript.run(backups -> {

@@ -1,10 +1,10 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.protocol.wire.FailureCode;
 import io.domicile.core.runtime.TimeExchange;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ControlResult;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -28,8 +28,10 @@ final class SimulatedWorkAgent {
     SimulatedWorkAgent(Cluster cluster, SimulatedNode node) {
         this.cluster = cluster;
         this.node = node;
-        agents = Stream.generate(
-                        () -> new WorkAgent(Scenario.JURISDICTIONS.get(node.machine.jurisdiction), this::sendRequest, DamageException.class::isInstance))
+        agents = Stream.generate(() -> new WorkAgent(
+                        Scenario.JURISDICTIONS.get(node.machine.jurisdiction),
+                        this::sendRequest,
+                        DamageException.class::isInstance))
                 .limit(cluster.scenario.topology().shardCount())
                 .toList();
         scheduleRound();
@@ -92,6 +94,10 @@ final class SimulatedWorkAgent {
             } else if (!stopped) {
                 getClient().submit(request, null, response -> {
                     if (response.getFailure().getCode() == FailureCode.FAILURE_CODE_RECORDS_DAMAGED) {
+                        if (request.getTransactionControl().hasInquire()) {
+                            cluster.monitor.quarantine.observeUnreadableDecision(
+                                    request.getTransactionControl().getInquire().getId());
+                        }
                         future.completeExceptionally(new DamageException());
                     } else if (response.hasFailure()) {
                         future.completeExceptionally(new SimulatedCatalogStore.RequestException(

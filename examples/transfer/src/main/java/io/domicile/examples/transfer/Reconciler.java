@@ -10,6 +10,7 @@ import io.domicile.protocol.Digest;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,11 @@ public final class Reconciler {
     private final BlockingClient client;
     private final List<String> cursors;
     private final Map<Digest, Account> accounts = new HashMap<>();
+
+    /** The ranges that have had a resolved time. */
+    private final BitSet startedRanges = new BitSet();
+
+    /** It ignores the later start times of a range, which frequent moves keep ahead of the cuts. {@link Cut#inexactCount} replaces them. */
     private long startTime;
 
     /** {@code client} has role feed. */
@@ -114,14 +120,17 @@ public final class Reconciler {
         long resolvedTime = Long.MAX_VALUE;
         for (int range = 0; range < cursors.size(); range++) {
             FeedPage page = client.readChanges(cursors.get(range));
+            if (!startedRanges.get(range)) {
+                startTime = Math.max(startTime, page.startTime());
+                startedRanges.set(range, page.resolvedTime() > 0);
+            }
             for (FeedEvent event : page.events()) {
                 Account account = accounts.computeIfAbsent(event.digest(), digest -> new Account());
                 account.pendingEvents.add(event);
                 // No cut precedes the start, so the initial snapshots need not stay in memory.
-                account.advanceTo(page.startTime());
+                account.advanceTo(startTime);
             }
             cursors.set(range, page.cursor());
-            startTime = Math.max(startTime, page.startTime());
             resolvedTime = Math.min(resolvedTime, page.resolvedTime());
         }
         return resolvedTime < startTime ? 0 : resolvedTime;
