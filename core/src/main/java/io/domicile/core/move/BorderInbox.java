@@ -95,7 +95,7 @@ public final class BorderInbox {
 
         stagingTask = scheduler.createTask(WorkClass.MOVE, this::dispatchQueuedChunk);
         retryTask = scheduler.createTask(WorkClass.MOVE, this::requeueShedChunks);
-        stager = new ChunkStager(localShard, settings, counters, health, border, this::resumeStaging);
+        stager = new ChunkStager(localShard, settings, counters, health, incarnations, border, this::resumeStaging);
         maxQueuedBytes = settings.getMoveWindowBytes();
     }
 

@@ -6,6 +6,7 @@ import io.domicile.core.partition.Customers;
 import io.domicile.core.partition.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.stream.Batches;
@@ -39,6 +40,7 @@ final class ChunkStager {
     private final LocalShard localShard;
     private final Counters counters;
     private final ShardHealth health;
+    private final Incarnations incarnations;
     private final Border border;
     private final Runnable onCommitted;
     private final long maxUncommittedBytes;
@@ -51,11 +53,13 @@ final class ChunkStager {
             ShardSettings settings,
             Counters counters,
             ShardHealth health,
+            Incarnations incarnations,
             Border border,
             Runnable onCommitted) {
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
+        this.incarnations = incarnations;
         this.border = border;
         this.onCommitted = onCommitted;
         maxUncommittedBytes = (long) MAX_UNCOMMITTED_CHUNKS * settings.chunkBytes();
@@ -92,6 +96,9 @@ final class ChunkStager {
         } else if (data.getIndex() == 0 && !hasResumedChunks(customer, stagedStream, message.getChunk())) {
             counters.count(Counter.MOVE_RESUMPTIONS_REFUSED);
             sendAcknowledgement(message, createAcknowledgement(data, 0).setClosed(true));
+        } else if (incarnations.isSearchPending()) {
+            // The customer's links can have expired abroad since the search's start, which would look like lost parts.
+            counters.count(Counter.MOVE_CHUNKS_REFUSED);
         } else if (customer.admitsContents() && !health.isBacklogged() && !customer.exceedsIndex()) {
             counters.count(Counter.MOVE_CHUNKS_PIPELINED, proposedCount > committedCount ? 1 : 0);
             stageChunk(customer, message);

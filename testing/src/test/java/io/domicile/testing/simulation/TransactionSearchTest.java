@@ -261,6 +261,31 @@ class TransactionSearchTest {
         });
     }
 
+    /** The payee's link expires in {@code eu} while the search of {@code us}, which has the payer's, is pending. */
+    @Test
+    void reportsNoPartWhoseLinkHasExpiredAbroadDuringSearch() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, "us"));
+            script.runForMillis(10_000);
+            RecoveryOperator operator = script.cluster.getRecoveryOperator(US);
+            operator.skipsSearch = true;
+            script.recoverJurisdiction(US, restoreSnapshots(script, US, takeSnapshots(script, US), true));
+            skipTime(script, Duration.ofHours(30));
+            script.write(EU, "address", "new");
+            int attempt = script.startMove(EU, US);
+            script.runForMillis(5_000);
+
+            finishSearch(script, operator);
+
+            assertThat(operator.searchResults.getLast().partialTransactions()).isEmpty();
+            script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
+            assertThat(transfers.findBalance(US, transfers.payee)).contains(10L);
+            assertThat(transfers.findBalance(US, transfers.payer)).contains(90L);
+        });
+    }
+
     @Test
     void idleDiskRecordsThatItIsCaughtUp() {
         TransferScript.run(transfers -> {
