@@ -21,3 +21,6 @@ such a move a hold that may never have existed. It was not built.
 **Tests.** `HoldAndPurgeRecoveryTest`, `LostHistoryIT.refusesErasureUnderLostHold`, `LostMovesIT.keepsRecordsOfLostCustomerUnderHold` and `RecoveryEvidenceTest`.
 
 **Cost.** Optional fields in the audit log, the order and the inventory. With holds in the files, the command refuses nodes of 0.4.0.
+
+**Considered for the open case, and not built.** A tombstone of 0.4.0 is the same with and without a hold, so no node can decide. The destination's backup agent has the fact only until it adopts the `lost` header,
+which can precede any query. A marker of level 2 for "left without a hold" would give every other lost customer a hold, including all who moved before `upgrade finalize`.

@@ -29,3 +29,6 @@ Links that are unreadable, or beyond those limits (`findsLostPartWhoseCounterpar
 Higher limits would let a merchant's erasure fail on a full disk.
 
 A restore by release 0.4.0 leaves neither links nor a horizon, and so looks exactly like a lost part. Its counterparts are quarantined needlessly, and can be released (`reportsNoCompleteTransactionAfterRestoreByPreviousRelease`).
+
+Only reasoning supports leaving that open. The one remaining sign is a commit time after the decision time in a customer without an intent. But a restored log can end with a change that a deposed leader never committed, and a
+recovery gives every header a new time. That rule would therefore hide lost parts, which is worse than a quarantine that names its cause.
