@@ -266,6 +266,24 @@ public final class OwnedCustomer implements ExpiryContext {
         return hasIntent(header);
     }
 
+    /** Notes that the change that was just proposed depends on a record with {@code deadlineMillis}, unless that is 0. */
+    public void setReadDeadline(long deadlineMillis) {
+        if (deadlineMillis != 0) {
+            getProposals().setLastReadDeadline(deadlineMillis);
+        }
+    }
+
+    /**
+     * Returns whether a pending write depends on a record that may have expired before the task's arrival. That write precedes the deadline, so a
+     * read must see it. Later deadlines do not count, or such writes could delay the task for ever.
+     */
+    public boolean hasOverdueWrite() {
+        return hasProposals()
+                && getProposals()
+                        .hasPassedReadDeadline(
+                                digestHigh, digestLow, getMedianClock().getUpperWallMillis() - waitedMillis);
+    }
+
     /** Returns whether a transaction across customers has a lock that is pending, or whose release is not applied. */
     public boolean isLockedForWrites() {
         return hasIntent(header) || hasIntent(getNextHeader());

@@ -8,7 +8,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
@@ -33,6 +36,9 @@ final class Proposals {
 
         private @Nullable Confirmation confirmation;
         private boolean hasIndexedKeys;
+
+        /** The earliest deadline of the records on which the change depends, or 0. */
+        private long readDeadlineMillis;
 
         /** The log index of the customer's last proposal with an offset, or 0. */
         private long offsetIndex;
@@ -83,6 +89,10 @@ final class Proposals {
 
     /** The highest pending index for each result of {@link #hashKey}. A proposal enters it when a lookup needs it. */
     private final Long2LongOpenHashMap indexesByKeyHash = new Long2LongOpenHashMap();
+
+    /** The pending proposals that have a read deadline, earliest first. */
+    private final NavigableSet<Proposal> byReadDeadline = new TreeSet<>(
+            Comparator.<Proposal>comparingLong(each -> each.readDeadlineMillis).thenComparingLong(each -> each.index));
 
     private final SequenceOffsets sequenceOffsets = new SequenceOffsets();
 
@@ -189,6 +199,25 @@ final class Proposals {
         placementChangeCount += proposal.changesPlacement ? 1 : 0;
     }
 
+    /** Sets the read deadline of the proposal that was just added. */
+    void setLastReadDeadline(long deadlineMillis) {
+        Proposal last = queue.getLast();
+        last.readDeadlineMillis = deadlineMillis;
+        byReadDeadline.add(last);
+    }
+
+    /** Returns whether a proposal of the customer has a read deadline up to {@code wallMillis}. */
+    boolean hasPassedReadDeadline(long digestHigh, long digestLow, long wallMillis) {
+        for (Proposal each : byReadDeadline) {
+            if (each.readDeadlineMillis > wallMillis) {
+                return false;
+            } else if (each.digestHigh == digestHigh && each.digestLow == digestLow) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Completes the proposal at {@code index}, if there is one. Its entry has just been applied. */
     void complete(long index) {
         if (!startsAt(index)) {
@@ -218,6 +247,9 @@ final class Proposals {
 
     /** The proposal has left the queue. */
     private void completeProposal(Proposal proposal, boolean committed) {
+        if (proposal.readDeadlineMillis != 0) {
+            byReadDeadline.remove(proposal);
+        }
         if (proposal.confirmation != null) {
             proposal.confirmation.isCommitted = committed;
             confirmationListener.accept(proposal.confirmation);

@@ -311,12 +311,13 @@ public final class CommandExecutor {
                 };
     }
 
-    /** Returns whether {@code request} must wait for a transaction across customers. A part first looks for its stored result. */
+    /** Returns whether {@code request} must wait for a transaction across customers, or for an overdue write. A part first looks for its stored result. */
     private static boolean awaitsTransactions(OwnedCustomer customer, RequestView request) {
         if (customer.hasLostRecords() && Requests.unblocksErasure(request.toMessage())) {
             return false;
         } else if (!request.isWrite()) {
-            return customer.isLockedForReads() && Requests.needsIntactRecords(request.toMessage());
+            return (customer.isLockedForReads() || customer.hasOverdueWrite())
+                    && Requests.needsIntactRecords(request.toMessage());
         } else if (!request.hasTransaction()
                 && (request.hasRestoreRecords() || Requests.isErase(request.toMessage()))) {
             // The intent and the decisions of a customer without intact records cannot be completed.

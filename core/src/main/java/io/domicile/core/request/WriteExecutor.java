@@ -12,6 +12,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.transaction.PartExecutor;
+import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
@@ -284,6 +285,7 @@ final class WriteExecutor {
             ImportRuns.writeRunId(request.getImportRunId(), header, changeWriter);
         }
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
+        customer.setReadDeadline(evaluator.getReadDeadlineMillis());
     }
 
     private void executePart(OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
@@ -374,6 +376,10 @@ final class WriteExecutor {
         parts.finishChange(changeWriter, header, part, request.hasMutation());
         mutations.clear();
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
+        if (part.hasDecide()) {
+            customer.setReadDeadline(Deadlines.selectEarlier(
+                    evaluator.getReadDeadlineMillis(), part.getDecide().getReadDeadlineMillis()));
+        }
     }
 
     private void executePlacementCommand(

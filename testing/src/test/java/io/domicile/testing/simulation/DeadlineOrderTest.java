@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request that waits sees the deadlines and the writes of one point in time. */
 class DeadlineOrderTest {
@@ -56,6 +58,56 @@ class DeadlineOrderTest {
                 assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
                 assertThat(failure.getPartIndex()).isZero();
             });
+        });
+    }
+
+    /** The followers pause, so that the commit spans the deadline on which the write depends. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readAfterDeadlineSeesWriteThatRequiredTheRecord(boolean isAcrossCustomers) {
+        FaultScript.runWithOnlyNeighbors(2, ShardSettings.DEFAULT, script -> {
+            Customer payer = script.neighbors.get(0);
+            Customer shop = script.neighbors.get(1);
+            long deadlineMillis = synchronizeClocks(script) + 1_000;
+            putRecord(script, isAcrossCustomers ? payer : shop, "authorization", deadlineMillis);
+            runUntil(script, deadlineMillis - 150);
+            Cluster cluster = script.cluster;
+            List<Machine> followers = List.of(script.getNode(EU, 1).machine, script.getNode(EU, 2).machine);
+            Operation.Builder condition = createPut("authorization").setIfPresent(true);
+            Request.Builder capture = createRequest(shop, createPut("captured")).toBuilder();
+            if (isAcrossCustomers) {
+                SimulatedCoordinator coordinator = new SimulatedCoordinator(
+                        cluster,
+                        new Recorder(cluster.environment),
+                        cluster.listClients(EU).getFirst().machine,
+                        cluster.environment.createRandom("coordinator"),
+                        (request, sender) -> {
+                            if (request.getPart().hasDecide()) {
+                                followers.forEach(Machine::pause);
+                            }
+                            sender.run();
+                        });
+                coordinator.transactAcross(
+                        script.neighbors, List.of(createRequest(payer, condition), capture.build()), _ -> {});
+            } else {
+                followers.forEach(Machine::pause);
+                capture.getTransactionBuilder().addOperations(condition);
+                script.startUnrecordedCall(capture.build());
+            }
+            runUntil(script, deadlineMillis + 50);
+
+            CompletableFuture<Response> read = script.askNode(
+                    script.getNode(EU, 0),
+                    createRequest(shop, Operation.newBuilder().setKey(ByteString.copyFromUtf8("captured"))));
+            script.runForMillis(50);
+            followers.forEach(Machine::resume);
+
+            assertThat(script.await(read)
+                            .getTransaction()
+                            .getResults(0)
+                            .getValue()
+                            .toStringUtf8())
+                    .isEqualTo("value");
         });
     }
 
