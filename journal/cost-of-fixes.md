@@ -134,3 +134,16 @@ The output kept for a failed run lacks its count of violations.
 | `d2547a55` | 2 | Passed | 0 | 4.4, 36.1 | 6.5 | 13.8 | 1.7 | 502 |
 
 Only one run of each commit had a quiet host. Between those two, a shard's time per operation rose by 6%, and the write p99 by 2.1 ms. One pair does not establish either.
+
+A third comparison has the fixes of keys in exports, of deadlines and of full disks. No run had a violation or a miss. The host withheld CPU time in five runs, and those failed latency limits.
+
+| Commit | Steal, cores | Result | Server µs per operation | Shard µs per read, write | Write p99, ms | Write p99.9, ms | Read p99, ms | Longest write outage, ms |
+|---|---|---|---|---|---|---|---|---|
+| `a02a399a` | 0.10 | Failed | 74.2 | 5.2, 41.0 | 10.3 | 37.9 | 2.1 | 497 |
+| `da211302` | 0.60 | Failed | 72.8 | 5.9, 43.9 | 17.0 | 34.3 | 2.3 | 507 |
+| `a02a399a` | 0.93 | Failed | 72.8 | 6.0, 44.9 | 21.9 | 43.0 | 2.8 | 521 |
+| `da211302` | 1.82 | Failed | 70.7 | 5.2, 37.9 | 41.2 | 87.0 | 12.0 | 529 |
+| `a02a399a` | 3.11 | Failed | 71.6 | 6.6, 43.8 | 38.7 | 73.7 | 9.4 | 530 |
+| `da211302` | 0.00 | Passed | 72.0 | 4.5, 36.8 | 4.6 | 14.2 | 1.7 | 494 |
+
+CPU time is unchanged. The tails follow the steal, so they show no difference between the commits.
