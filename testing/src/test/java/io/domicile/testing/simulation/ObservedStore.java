@@ -434,29 +434,9 @@ record ObservedStore(
         Environment.require(
                 previous == null
                         || header.getSequence() == previous.getSequence()
-                        || header.getCommitTime() > previous.getCommitTime()
-                        || (replacesRecords && allowsGaps.getAsBoolean() && differsOnlyInPurge(previous, header)),
+                        || header.getCommitTime() > previous.getCommitTime(),
                 Invariant.COMMIT_TIME,
                 () -> "a replica applies commit time " + header.getCommitTime() + " of " + digest + " after "
                         + previous.getCommitTime());
-    }
-
-    /**
-     * An agent can finish a purge between the seeds of two regions. The later header then has the next sequence number, and the unfinished
-     * purge that the earlier one may omit. That omission is the open bug of {@link SeedConsistencyTest#detectsPurgeBetweenAuditAndCopy}.
-     */
-    private static boolean differsOnlyInPurge(CustomerHeader earlier, CustomerHeader later) {
-        return later.getSequence() == earlier.getSequence() + 1
-                && removeUnfinishedPurges(earlier).equals(removeUnfinishedPurges(later));
-    }
-
-    private static CustomerHeader removeUnfinishedPurges(CustomerHeader header) {
-        CustomerHeader.Builder rest = header.toBuilder().clearSequence().clearHasUnfinishedMoves();
-        rest.getPlacementBuilder()
-                .clearMoves()
-                .addAllMoves(header.getPlacement().getMovesList().stream()
-                        .filter(move -> !move.getPurge() || TrackedMove.isFinished(move.getState()))
-                        .toList());
-        return rest.build();
     }
 }
