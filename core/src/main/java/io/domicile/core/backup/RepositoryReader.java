@@ -307,8 +307,7 @@ final class RepositoryReader {
                 skippedCount = 0;
             }
             Stamp stamp = Versions.getStamp(version.getKey());
-            StoredRecord undecided =
-                    !hasSelected && end.isBefore(stamp) ? UnversionedResults.findUndecidedResult(version, end) : null;
+            StoredRecord undecided = hasSelected ? null : UnversionedResults.findUndecidedResult(version, end, query);
             if (undecided != null) {
                 hasSelected = true;
                 customer.addRecords(undecided);

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -118,6 +119,13 @@ public final class SeedAudit {
                                         .map(Digest::toString)
                                         .toList())))
                 .toList();
+    }
+
+    /** Returns the earliest of the seed's time and those of its states, or empty if all states are of the seed's time. */
+    OptionalLong findExactUntilTime() {
+        return inexactStates.stream()
+                .mapToLong(state -> Math.min(time, state.time))
+                .min();
     }
 
     boolean needsQuarantine(Digest digest) {

@@ -150,7 +150,7 @@ public final class ShardSeeder {
     private BackupQuery createQuery(int partition) {
         Digest first = topology.getFirstDigest(partition);
         Digest last = topology.getLastDigest(partition);
-        return BackupQuery.newBuilder()
+        BackupQuery.Builder query = BackupQuery.newBuilder()
                 .setTime(time)
                 .setDigestHigh(first.high())
                 .setDigestLow(first.low())
@@ -158,8 +158,9 @@ public final class ShardSeeder {
                 .setLastDigestLow(last.low())
                 .setIncludesSystemRecords(true)
                 .setReplacesUnreadableCustomers(true)
-                .setIsForSeed(true)
-                .build();
+                .setIsForSeed(true);
+        audit.findExactUntilTime().ifPresent(query::setExactUntilTime);
+        return query.build();
     }
 
     /** Copies at most one page. It throws {@link BackupException} if the disk is full. */

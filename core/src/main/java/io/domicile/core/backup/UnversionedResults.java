@@ -6,6 +6,7 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
@@ -40,12 +41,15 @@ final class UnversionedResults {
     }
 
     /**
-     * If {@code version}, which follows {@code cut}, is such a result and may have been decided by then, returns the record that
-     * answers its key with {@code outcome_unknown}.
+     * If {@code version} is such a result, and either follows {@code cut} but may have been decided by then, or follows the
+     * {@code exact_until_time} of {@code query}, returns the record that answers its key with {@code outcome_unknown}.
      */
-    static @Nullable StoredRecord findUndecidedResult(RecordView version, Stamp cut) {
-        Stamp lastResolve = new Stamp(cut.incarnation(), cut.time() + MAX_RESOLVE_DELAY_MICROS);
-        return !lastResolve.isBefore(Versions.getStamp(version.getKey())) && isUnversioned(version)
+    static @Nullable StoredRecord findUndecidedResult(RecordView version, Stamp cut, BackupQuery query) {
+        Stamp stamp = Versions.getStamp(version.getKey());
+        boolean isUndecided = (query.hasExactUntilTime() && stamp.time() > query.getExactUntilTime())
+                || (cut.isBefore(stamp)
+                        && !new Stamp(cut.incarnation(), cut.time() + MAX_RESOLVE_DELAY_MICROS).isBefore(stamp));
+        return isUndecided && isUnversioned(version)
                 ? StoredResults.replaceResponse(
                         Versions.decodeMutation(version),
                         "the backup does not say whether its state includes the write of this idempotency key; check the records")

@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
@@ -13,7 +14,9 @@ import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
+import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
@@ -32,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores and seeds keep the idempotency key of a payment together with its effect, although the first part only reads. */
 class RestoredKeyTest {
     private static final int PREVIOUS_LEVEL = FeatureSet.RELEASE_0_5_LEVEL - 1;
+    private static final int BEYOND_RESOLVE_DELAY_MILLIS = 62_000;
 
     /** Runs the tests on results without a version of their own. A failed assertion propagates. */
     static final class UnversionedRunner implements LongFunction<String> {
@@ -39,6 +43,8 @@ class RestoredKeyTest {
         public String apply(long unused) {
             new RestoredKeyTest().restoreUnversionedResult();
             new RestoredKeyTest().seedUnversionedResult();
+            new RestoredKeyTest().seedReportsUnknownOutcomeAfterPurgeOfOneParty(true);
+            new RestoredKeyTest().seedReportsUnknownOutcomeAfterPurgeOfOneParty(false);
             return "";
         }
     }
@@ -205,6 +211,43 @@ class RestoredKeyTest {
         });
     }
 
+    /** Below level 2, the payment has no links. The purged customer is seeded with its part, and the other without. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedReportsUnknownOutcomeAfterPurgeOfOneParty(boolean purgesWriter) {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            transfers.transact("kept", createFeeParts());
+            long time = awaitRestorePoint();
+            script.runForMillis(BEYOND_RESOLVE_DELAY_MILLIS);
+            assertThat(transfers.transact("fee-1", createFeeParts()).failure()).isNull();
+            awaitRestorePoint();
+            purgeCustomer(purgesWriter ? transfers.payer : guardian);
+
+            seedJurisdiction(time);
+
+            assertThat(transfers.transact("fee-1", createFeeParts())).matches(RestoredKeyTest::isUnknown);
+            assertThat(transfers.transact("kept", createFeeParts()))
+                    .matches(purgesWriter ? RestoredKeyTest::isReplay : RestoredKeyTest::isUnknown);
+            assertThat(transfers.findBalance(EU, transfers.payer))
+                    .contains(TransferScript.INITIAL_BALANCE - (purgesWriter ? 20 : 10));
+        });
+    }
+
+    @Test
+    void seedOfExactStatesExecutesRetryOfLaterPayment() {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            long time = awaitRestorePoint();
+            script.runForMillis(BEYOND_RESOLVE_DELAY_MILLIS);
+            assertThat(transfers.transact("fee-1", createFeeParts()).failure()).isNull();
+            awaitRestorePoint();
+
+            seedJurisdiction(time);
+
+            assertThat(transfers.transact("fee-1", createFeeParts()).results()).hasSize(2);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(TransferScript.INITIAL_BALANCE - 10);
+        });
+    }
+
     /** With this edit and below level 2, the nodes store what release 0.4.0 did. */
     @Test
     void reportsUnknownOutcomeForResultsOfPreviousRelease(@TempDir Path workDirectory)
@@ -252,6 +295,27 @@ class RestoredKeyTest {
                 .max()
                 .orElseThrow();
         seedJurisdiction(decisionTime);
+    }
+
+    /** The first part has no get, since a purge would erase its result. */
+    private List<Request.Builder> createFeeParts() {
+        Request.Builder check = createRead(guardian);
+        check.getTransactionBuilder()
+                .getOperationsBuilder(0)
+                .setType(OperationType.OPERATION_TYPE_CHECK)
+                .setIfPresent(true);
+        return List.of(check, createAdd(transfers.payer, -10));
+    }
+
+    private void purgeCustomer(Customer customer) {
+        Request.Builder purge = TransferScript.createMove(customer, "eu");
+        purge.getStartMoveBuilder().setPurge(true);
+        long time = awaitRestorePoint();
+        assertThat(transfers.call(EU, customer, purge)).matches(Response::hasMove);
+        script.waitUntil(() -> transfers.getHeader(customer).getPlacement().getMovesList().stream()
+                .allMatch(Moves::isFinished));
+        awaitRestorePoint();
+        assertThat(agent.readCustomer(customer.digest(), time).getMatch()).isEqualTo(BackupMatch.BACKUP_MATCH_LATER);
     }
 
     private void seedJurisdiction(long time) {
