@@ -34,6 +34,8 @@ public final class RegionCommand {
     private static final Pattern NODE =
             Pattern.compile("(?<name>[^=]+)=(?:\\[(?<ipv6>[^\\]]+)]|(?<host>[^:]+))(?::(?<port>\\d{1,5}))?");
 
+    private static final String UNCHECKED_COUNT_FIELD = "unchecked_customer_count";
+
     private final Console console;
 
     public RegionCommand(Console console) {
@@ -143,12 +145,16 @@ public final class RegionCommand {
             RegionRecovery.Result reported = acceptsDataLoss && result.incarnation() == 0
                     ? recordInterruptedRecovery(router, recovery.readLastRecovery(evidence))
                             .map(_ -> recovery.finishLastRecovery(evidence))
-                            .orElse(result)
+                            .orElseGet(() -> mayHaveUncheckedCustomers(router, result.jurisdiction())
+                                    ? recovery.repeatSearch()
+                                            .map(result::withSearch)
+                                            .orElse(result)
+                                    : result)
                     : result;
             console.printResult(reported, reported::formatText);
             reported.quarantine().describeUndonePurges(evidence.listPurges()).forEach(console::printProgress);
             if (result.incarnation() > 0) {
-                recordRecovery(router, result);
+                recordRecovery(router, result, /* hasSearched= */ true);
             }
             if (reported.incarnation() > 0) {
                 saveMap(router, connection, reported.jurisdiction());
@@ -169,23 +175,32 @@ public final class RegionCommand {
         if (last.incarnation() == 0) {
             return Optional.empty();
         }
-        long recordedCount = countRecordedRecoveries(router, last.jurisdiction());
-        recordRecovery(router, last);
-        if (countRecordedRecoveries(router, last.jurisdiction()) == recordedCount) {
+        long recordedCount = listRecordedRecoveries(router, last.jurisdiction()).size();
+        recordRecovery(router, last, /* hasSearched= */ false);
+        if (listRecordedRecoveries(router, last.jurisdiction()).size() == recordedCount) {
             return Optional.empty();
         }
         console.printProgress(last.possibleLoss());
         return Optional.of(last);
     }
 
-    private static long countRecordedRecoveries(Router router, String jurisdiction) {
+    /** Only the history shows that the search of the last recovery has checked all customers. */
+    private static boolean mayHaveUncheckedCustomers(Router router, String jurisdiction) {
+        List<AdminRequest.History.Entry> entries = listRecordedRecoveries(router, jurisdiction);
+        return !entries.isEmpty()
+                && !(entries.getLast().details().get(UNCHECKED_COUNT_FIELD) instanceof Number count
+                        && count.intValue() == 0);
+    }
+
+    /** The oldest is first. */
+    private static List<AdminRequest.History.Entry> listRecordedRecoveries(Router router, String jurisdiction) {
         return router
                 .getAdminClient(jurisdiction)
                 .executeRequest(new AdminRequest.ReadHistory(), AdminRequest.History.class)
                 .entries()
                 .stream()
                 .filter(entry -> entry.action().equals("recover"))
-                .count();
+                .toList();
     }
 
     /** The map's version shows the incarnation to a later recovery from the same copies. */
@@ -198,7 +213,7 @@ public final class RegionCommand {
         }
     }
 
-    private void recordRecovery(Router router, RegionRecovery.Result result) {
+    private void recordRecovery(Router router, RegionRecovery.Result result, boolean hasSearched) {
         Map<String, Object> details = new TreeMap<>(Map.of(
                 "rebuilt_nodes",
                 result.rebuiltNodes(),
@@ -218,6 +233,10 @@ public final class RegionCommand {
                 result.quarantine().customersWithGaps(),
                 "rolled_back_customers",
                 result.rolledBackCustomers()));
+        if (hasSearched) {
+            details.put(
+                    UNCHECKED_COUNT_FIELD, result.search().uncheckedCustomers().size());
+        }
         if (result.newestWriteAt() != null) {
             details.put("newest_write_at", result.newestWriteAt());
         }

@@ -81,6 +81,24 @@ final class RegionRecovery {
             List<String> rolledBackCustomers,
             @JsonUnwrapped TransactionCheck.Result search,
             List<DiskState> disksToRetire) {
+        Result withSearch(TransactionCheck.Result newSearch) {
+            return new Result(
+                    jurisdiction,
+                    preview,
+                    rebuiltNodes,
+                    possibleLoss,
+                    newestWriteAt,
+                    incarnation,
+                    repeatedErasures,
+                    reerasedCustomers,
+                    quarantine,
+                    uncertainErasures,
+                    unrepeatedErasures,
+                    rolledBackCustomers,
+                    newSearch,
+                    disksToRetire);
+        }
+
         String formatText() {
             if (preview) {
                 return possibleLoss + "\nNothing was changed; to proceed, add --accept-data-loss.";
@@ -149,16 +167,17 @@ final class RegionRecovery {
 
     /** Repeats the search of an interrupted recovery, whose findings no run has printed. */
     Result finishLastRecovery(RecoveryEvidence evidence) {
-        List<RecoveryProcedure.Report> reports =
-                JurisdictionHealth.listAnswers(router.getTopology(), fetchReports(router.getClient(jurisdiction)));
         // Release 0.4.0 stores neither the start of its search nor that it has ended.
         long earliestTime =
                 TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) - Limits.MIN_LINK_LIFETIME_MICROS;
-        return readLastRecovery(
-                evidence,
-                SearchPlanner.findCurrentSearch(reports)
-                        .map(search -> checkTransactions(search.getStartTime(), false))
-                        .orElseGet(() -> checkTransactions(earliestTime, true)));
+        return readLastRecovery(evidence, repeatSearch().orElseGet(() -> checkTransactions(earliestTime, true)));
+    }
+
+    /** Repeats the search of the last recovery, unless release 0.4.0 has run that. A quarantine would undo the operator's releases. */
+    Optional<TransactionCheck.Result> repeatSearch() {
+        List<RecoveryProcedure.Report> reports =
+                JurisdictionHealth.listAnswers(router.getTopology(), fetchReports(router.getClient(jurisdiction)));
+        return SearchPlanner.findCurrentSearch(reports).map(search -> checkTransactions(search.getStartTime(), false));
     }
 
     private Result readLastRecovery(RecoveryEvidence evidence, TransactionCheck.Result search) {
