@@ -46,6 +46,12 @@ final class PartialRestoreCheck {
     static List<String> listTransactions(
             DomicileClient client, String customerId, RestoreAudit.Result audit, @Nullable Long version) {
         List<String> transactions = new ArrayList<>(audit.transactions());
+        RestoreAudit.Bounds bounds = audit.bounds();
+        if (version == null && audit.checkedVersion().isPresent() && bounds.restorePoint() < bounds.startTime()) {
+            // The nodes list no changes of a refused customer.
+            transactions.add("any transaction after " + HybridTimes.formatTime(bounds.restorePoint())
+                    + ", which the backup lacks until its agent has caught up");
+        }
         long checkedVersion = audit.checkedVersion().orElse(Long.MAX_VALUE);
         while (version != null && checkedVersion < version && transactions.isEmpty()) {
             long afterVersion = checkedVersion;

@@ -32,7 +32,8 @@ public final class RestoreAudit {
      * @param checkedVersion the backup lacks the customer's writes after it; empty if the agent is of release 0.4.0, and nothing is checked
      * @param counterparts the other restored customers of the transactions that the restore undoes or brings back
      */
-    public record Result(List<String> transactions, OptionalLong checkedVersion, Set<Digest> counterparts) {}
+    public record Result(
+            List<String> transactions, OptionalLong checkedVersion, Set<Digest> counterparts, Bounds bounds) {}
 
     /**
      * The decision times that separate the transactions before a command from those that may be concurrent with it.
@@ -83,7 +84,7 @@ public final class RestoreAudit {
                         }
                     }
                 });
-        return new Result(transactions, checkedVersion[0], counterparts);
+        return new Result(transactions, checkedVersion[0], counterparts, bounds);
     }
 
     /** The feed omits the changes of an unfinished restore, so they look like unknown writes. The customer is refused meanwhile. */

@@ -128,6 +128,31 @@ class RestoreConsistencyTest {
         });
     }
 
+    /** The nodes list no changes of a refused customer, so nothing but the agent's lag shows the transfer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesDamagedCustomerOnlyIfAgentLags(boolean agentLags) {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            long time = backups.waitForRestorePoint(EU);
+            if (agentLags) {
+                agent.device.disk.setCapacityBytes(agent.device.disk.getUsedBytes());
+                script.waitUntil(() -> !agent.createReport().getProblem().isEmpty());
+                assertThat(backups.transfers.pay(10, "pay-1").failure()).isNull();
+            }
+            FeedTest.damageAllReplicas(script);
+            var command = new SimulatedRestoreCommand(
+                    script.cluster, script.clusterSecret, agent, time, new SplittableRandom(1));
+
+            assertThat(command.restoreCustomers(List.of(backups.transfers.payee), () -> {}))
+                    .isEqualTo(
+                            agentLags
+                                    ? SimulatedRestoreCommand.Result.PARTIAL_TRANSACTION
+                                    : SimulatedRestoreCommand.Result.RESTORED);
+        });
+    }
+
     @Test
     void namesReaderOnlyIfItHasIdempotencyKey() {
         BackupScript.run(backups -> {
