@@ -245,6 +245,12 @@ class TransferIT {
         assertThat(readBalance(transfer.payee())).isEqualTo(INITIAL_BALANCE);
     }
 
+    @Test
+    void refusesToCloseClearingCustomer() {
+        assertThatThrownBy(() -> service.closeAccount("br:clearing-0"))
+                .hasMessageContaining("a clearing customer cannot be closed");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"eu", "us"})
     void payerKeepsTheAmountIfTheCreditFails(String jurisdiction) throws InterruptedException {

@@ -73,8 +73,8 @@ final class Clearing {
     boolean settleTransfer(String jurisdiction, Transfer transfer) throws InterruptedException {
         String reference = transfer.getReference();
         List<Operation> completion = new ArrayList<>(List.of(Operation.delete(OUTBOX_PREFIX + reference)));
-        boolean isCredited = creditPayee(transfer);
-        if (!isCredited && !payOut(transfer.payer(), "refund:" + reference, transfer)) {
+        boolean isCredited = creditPayee(jurisdiction, transfer);
+        if (!isCredited && !payOut(jurisdiction, transfer.payer(), "refund:" + reference, transfer)) {
             completion.add(Operation.put("unclaimed/" + reference, transfer.encodeValue()));
         }
         String customerId = getCustomerId(jurisdiction, reference.hashCode());
@@ -82,8 +82,8 @@ final class Clearing {
         return isCredited;
     }
 
-    boolean creditPayee(Transfer transfer) throws InterruptedException {
-        return payOut(transfer.payee(), transfer.getReference(), transfer);
+    boolean creditPayee(String jurisdiction, Transfer transfer) throws InterruptedException {
+        return payOut(jurisdiction, transfer.payee(), transfer.getReference(), transfer);
     }
 
     /** A failure concerns one transfer or jurisdiction, so it is thrown only after the others are settled. */
@@ -106,8 +106,43 @@ final class Clearing {
         return settledCount;
     }
 
-    /** Credits the customer at most once, wherever it resides. If it returns false, no process can do so any more. */
-    private boolean payOut(String customerId, String reference, Transfer transfer) throws InterruptedException {
+    /**
+     * Credits the customer at most once, wherever it resides. If it returns false, no process can do so any more.
+     *
+     * @param source the jurisdiction of the outbox. Its outcome also prevents a credit in a jurisdiction that is added later.
+     */
+    private boolean payOut(String source, String customerId, String reference, Transfer transfer)
+            throws InterruptedException {
+        if (!hasOutcome(source, reference) && tryCredit(customerId, reference, transfer)) {
+            return true;
+        }
+        // An earlier attempt may have succeeded, or be in progress, in any jurisdiction that exists once source has an
+        // outcome.
+        if (rejectUnlessCredited(source, reference)) {
+            return true;
+        }
+        for (String jurisdiction : router.listJurisdictions()) {
+            if (!jurisdiction.equals(source) && rejectUnlessCredited(jurisdiction, reference)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasOutcome(String jurisdiction, String reference) throws InterruptedException {
+        String clearingId = getCustomerId(jurisdiction, reference.hashCode());
+        List<String> keys = List.of(computeOutcomeKey(reference), OUTCOME_PREFIX + reference);
+        try {
+            return router.sendRequest(clearingId, client -> client.getAll(clearingId, keys)).results().stream()
+                    .anyMatch(OperationResult::exists);
+        } catch (DomicileException e) {
+            requireRefusal(e);
+            return false;
+        }
+    }
+
+    /** Returns false if the customer or an earlier outcome in its jurisdiction refuses the credit. */
+    private boolean tryCredit(String customerId, String reference, Transfer transfer) throws InterruptedException {
         try {
             router.sendRequest(
                     customerId,
@@ -122,19 +157,19 @@ final class Clearing {
             return true;
         } catch (DomicileException e) {
             requireRefusal(e);
+            return false;
         }
-        // An earlier attempt may have succeeded, or be in progress, in any jurisdiction.
-        for (String jurisdiction : router.listJurisdictions()) {
-            String clearingId = router.sendRequest(
-                    getCustomerId(jurisdiction, reference.hashCode()),
-                    client -> createCustomer(client, jurisdiction, reference));
-            if (router.putIfAbsent(clearingId, computeOutcomeKey(reference), REJECTED)
-                            .equals(CREDITED)
-                    || hasLegacyCredit(clearingId, reference)) {
-                return true;
-            }
-        }
-        return false;
+    }
+
+    /** Prevents a later credit in {@code jurisdiction}, and returns whether an earlier one has succeeded there. */
+    private boolean rejectUnlessCredited(String jurisdiction, String reference) throws InterruptedException {
+        router.requireClient(jurisdiction);
+        String clearingId = router.sendRequest(
+                getCustomerId(jurisdiction, reference.hashCode()),
+                client -> createCustomer(client, jurisdiction, reference));
+        return router.putIfAbsent(clearingId, computeOutcomeKey(reference), REJECTED)
+                        .equals(CREDITED)
+                || hasLegacyCredit(clearingId, reference);
     }
 
     /** The example of release 0.4.0 has the unhashed {@code reference} in the key of an outcome. */

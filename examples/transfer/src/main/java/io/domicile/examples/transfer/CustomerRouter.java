@@ -27,7 +27,7 @@ public final class CustomerRouter {
 
     private final Map<String, BlockingClient> clientsByJurisdiction;
     private final String defaultJurisdiction;
-    private final List<String> jurisdictions;
+    private final List<DomicileClient> clients;
     private final Duration timeout;
 
     /** Creates a router that retries each request for {@code timeout}. {@code clients} has one per jurisdiction. */
@@ -35,19 +35,29 @@ public final class CustomerRouter {
         this.clientsByJurisdiction =
                 clients.stream().collect(Collectors.toMap(DomicileClient::getJurisdiction, DomicileClient::asBlocking));
         this.defaultJurisdiction = clients.get(0).getJurisdiction();
-        jurisdictions = clients.get(0).getTopology().jurisdictions().stream()
-                .map(Topology.Jurisdiction::name)
-                .toList();
+        this.clients = List.copyOf(clients);
         this.timeout = timeout;
     }
 
-    /** Lists all jurisdictions of the deployment, also those without a client here. */
+    /** Lists all jurisdictions of the deployment, also those without a client here, and those added since the router was created. */
     List<String> listJurisdictions() {
-        return jurisdictions;
+        return clients.stream()
+                .flatMap(client -> client.getTopology().jurisdictions().stream())
+                .map(Topology.Jurisdiction::name)
+                .distinct()
+                .toList();
     }
 
     boolean hasAllClients() {
-        return clientsByJurisdiction.keySet().containsAll(jurisdictions);
+        return clientsByJurisdiction.keySet().containsAll(listJurisdictions());
+    }
+
+    BlockingClient requireClient(String jurisdiction) {
+        BlockingClient client = clientsByJurisdiction.get(jurisdiction);
+        if (client == null) {
+            throw new DomicileException(ErrorCode.WRONG_JURISDICTION, "no client for jurisdiction " + jurisdiction);
+        }
+        return client;
     }
 
     /** Writes a record unless it exists, and returns its value. */
@@ -74,10 +84,7 @@ public final class CustomerRouter {
         Set<String> triedJurisdictions = new HashSet<>();
         DomicileException outage = null;
         while (true) {
-            BlockingClient client = clientsByJurisdiction.get(jurisdiction);
-            if (client == null) {
-                throw new DomicileException(ErrorCode.WRONG_JURISDICTION, "no client for jurisdiction " + jurisdiction);
-            }
+            BlockingClient client = requireClient(jurisdiction);
             try {
                 return request.apply(client);
             } catch (DomicileException e) {

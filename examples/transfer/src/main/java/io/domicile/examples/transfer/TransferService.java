@@ -58,7 +58,7 @@ public final class TransferService {
      */
     public boolean creditPayee(Transfer transfer) throws InterruptedException {
         String route = selectRoute(transfer);
-        return route.equals(DIRECT) || (!route.equals(DECLINED) && clearing.creditPayee(transfer));
+        return route.equals(DIRECT) || (!route.equals(DECLINED) && clearing.creditPayee(route, transfer));
     }
 
     /** Completes all transfers abroad whose payers are debited, and returns their count. */
@@ -68,6 +68,9 @@ public final class TransferService {
 
     /** Closes an account whose balance is 0, and starts the customer's erasure. The router's clients need the role admin. */
     public Move closeAccount(String customerId) throws InterruptedException {
+        if (Clearing.isClearingCustomer(customerId)) {
+            throw new IllegalArgumentException("a clearing customer cannot be closed");
+        }
         OperationResult balance = router.sendRequest(
                         customerId, client -> client.getAll(customerId, List.of(BALANCE_KEY)))
                 .results()
