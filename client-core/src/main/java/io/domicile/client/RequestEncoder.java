@@ -193,7 +193,9 @@ final class RequestEncoder {
                 .setHasMore(options.hasMore())
                 .setAcceptsLostKeys(options.acceptsLostKeys())
                 .setExportDigest(options.exportDigest())
-                .addAllIdempotencyKeys(options.idempotencyKeys());
+                .addAllIdempotencyKeys(options.idempotencyKeys().stream()
+                        .map(Contents::toByteString)
+                        .toList());
         options.exportVersion().ifPresent(restore::setExportVersion);
         for (Operation put : puts) {
             ProtoWriter writer = new ProtoWriter(put.getEncodedBytes());

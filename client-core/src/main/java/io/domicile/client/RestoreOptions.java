@@ -20,7 +20,7 @@ public record RestoreOptions(
         boolean acceptsLostKeys,
         OptionalLong exportVersion,
         String exportDigest,
-        List<String> idempotencyKeys) {
+        List<Contents> idempotencyKeys) {
     /** A restore of one part that keeps every idempotency key, or fails. */
     public static final RestoreOptions DEFAULT = new RestoreOptions(0, false, false);
 

@@ -53,9 +53,7 @@ final class BackupResults {
     void visitResults(Consumer<StoredRecord> visitor) throws IOException {
         results.visitRecords(record -> {
             Response response = StoredResults.decodeResponse(record);
-            if (response.hasTransaction()
-                    || response.hasFailure()
-                    || ResultKeys.isMarker(Slice.copyOf(record.getKey()))) {
+            if (response.hasTransaction() || response.hasFailure() || ResultKeys.isMarker(record)) {
                 visitor.accept(
                         record.getValue().size() > Limits.MAX_VALUE_BYTES
                                 ? StoredResults.dropLargeResponse(record)

@@ -1,5 +1,6 @@
 package io.domicile.cli.transfer;
 
+import com.google.protobuf.ByteString;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.directory.ClusterDirectory;
@@ -135,9 +136,10 @@ class BatchWriter {
     }
 
     private static void addKeyCommands(Batch batch, boolean isSingleCustomer, List<ImportKeys.Builder> commands) {
-        List<String> keys = batch.idempotencyKeys().stream()
+        List<ByteString> keys = batch.idempotencyKeys().stream()
                 .filter(key -> key.isSingleCustomer() == isSingleCustomer)
-                .map(ImportWindow.IdempotencyKey::text)
+                .map(key -> key.bytes().toByteString())
+                .distinct()
                 .toList();
         for (int offset = 0; offset < keys.size(); offset += Limits.MAX_IMPORTED_KEYS) {
             commands.add(ImportKeys.newBuilder()

@@ -7,6 +7,7 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.BlockingClient;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
@@ -52,7 +53,7 @@ public final class CustomerRestorer {
 
     private final List<Operation> pendingPuts = new ArrayList<>();
     private final LongSummaryStatistics versions = new LongSummaryStatistics();
-    private final List<String> pendingKeys = new ArrayList<>();
+    private final List<Contents> pendingKeys = new ArrayList<>();
     private final Set<String> digests = new HashSet<>();
     private long pendingBytes;
     private long recordCount;
@@ -71,7 +72,7 @@ public final class CustomerRestorer {
                             requireArgument(
                                     options.idempotencyKeys().isEmpty() || RecordLine.supportsIdempotencyKeys(client),
                                     "the file's idempotency keys can be restored only after 'upgrade finalize'; to restore without"
-                                            + " them, remove the fields idempotency_keys and single_customer_keys");
+                                            + " them, remove the fields idempotency_keys and single_customer_keys, also those with the suffix _base64");
                             return client.asBlocking().restoreCustomer(customerId, puts, options);
                         }))
                         .epoch(),
@@ -144,7 +145,7 @@ public final class CustomerRestorer {
             if (pendingKeys.size() == Limits.MAX_IMPORTED_KEYS) {
                 sendPart(/* hasMore= */ true);
             }
-            pendingKeys.add(key.text());
+            pendingKeys.add(key.bytes());
         }
         for (Operation put : batch.operations()) {
             if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS

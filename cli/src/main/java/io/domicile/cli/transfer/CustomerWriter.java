@@ -40,9 +40,9 @@ final class CustomerWriter {
     private final Home home;
 
     /** The first record's line gets the idempotency keys. A line of their own would break a reader that expects only records. */
-    private final List<String> pendingKeys = new ArrayList<>();
+    private final List<ByteString> pendingKeys = new ArrayList<>();
 
-    private final List<String> pendingSingleCustomerKeys = new ArrayList<>();
+    private final List<ByteString> pendingSingleCustomerKeys = new ArrayList<>();
     private int pendingKeyBytes;
     private long recordCount;
     private long byteCount;
@@ -92,6 +92,8 @@ final class CustomerWriter {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null));
         recordCount++;
     }
@@ -106,12 +108,12 @@ final class CustomerWriter {
 
     private void addIdempotencyKey(StoredRecord result) throws IOException {
         ByteString systemKey = result.getKey();
-        String key = ResultKeys.findIdempotencyKey(systemKey);
-        if (key != null && StoredResults.isExported(result)) {
+        if (StoredResults.isExported(result)) {
             if (pendingKeyBytes + systemKey.size() > MAX_KEY_BYTES_PER_LINE) {
                 writeKeylessLine(/* hasMoreKeys= */ true);
             }
-            (StoredResults.isSingleCustomer(result) ? pendingSingleCustomerKeys : pendingKeys).add(key);
+            (StoredResults.isSingleCustomer(result) ? pendingSingleCustomerKeys : pendingKeys)
+                    .add(ResultKeys.getIdempotencyKey(result));
             pendingKeyBytes += systemKey.size();
         }
     }

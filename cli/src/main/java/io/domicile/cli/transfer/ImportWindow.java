@@ -53,8 +53,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      */
     record Target(String customerId, @Nullable String home, boolean pinned, boolean hasIdempotencyKeys) {}
 
-    /** An element of the field {@code idempotency_keys}, or of {@code single_customer_keys}. */
-    record IdempotencyKey(String text, boolean isSingleCustomer) {}
+    /** An element of the field {@code idempotency_keys} or {@code single_customer_keys}, or of their base64 forms. */
+    record IdempotencyKey(Contents bytes, boolean isSingleCustomer) {}
 
     /**
      * One transaction.
@@ -64,7 +64,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param lineNumbers includes the lines that the operations override; the last is the highest
      * @param lineNumbersByKey the part of {@code lineNumbers} that has each key; it may have other keys too
      * @param versions of the records with this target in the window; a line without one counts as 0
-     * @param idempotencyKeys those of {@code lineNumbers}, which precede the transaction
+     * @param idempotencyKeys those of {@code lineNumbers} and of lines that a later batch overrides; they precede the transaction
      * @param digests field {@code digest} of the lines with this target in the window
      * @param hasMoreKeys a later batch has idempotency keys of the customer
      */
@@ -206,8 +206,10 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
         RecordLine fields = parseFields(element, bytes);
         List<IdempotencyKey> idempotencyKeys = new ArrayList<>();
-        addIdempotencyKeys(fields.idempotencyKeys(), /* isSingleCustomer= */ false, idempotencyKeys);
-        addIdempotencyKeys(fields.singleCustomerKeys(), /* isSingleCustomer= */ true, idempotencyKeys);
+        addIdempotencyKeys("idempotency_keys", fields.idempotencyKeys(), idempotencyKeys);
+        addIdempotencyKeys("idempotency_keys_base64", fields.idempotencyKeysBase64(), idempotencyKeys);
+        addIdempotencyKeys("single_customer_keys", fields.singleCustomerKeys(), idempotencyKeys);
+        addIdempotencyKeys("single_customer_keys_base64", fields.singleCustomerKeysBase64(), idempotencyKeys);
         Target target = new Target(
                 fields.customer(), fields.home(), Boolean.TRUE.equals(fields.pinned()), !idempotencyKeys.isEmpty());
         requireArgument(!target.pinned() || target.home() != null, "field 'pinned' needs field 'home'");
@@ -236,13 +238,15 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 fields.digest());
     }
 
+    /** {@code fieldName} determines the encoding of {@code elements}, and the kind of their keys. */
     private static void addIdempotencyKeys(
-            @Nullable List<String> field, boolean isSingleCustomer, List<IdempotencyKey> keys) {
-        String name = isSingleCustomer ? "single_customer_keys" : "idempotency_keys";
-        for (String key : Objects.requireNonNullElse(field, List.<String>of())) {
-            requireArgument(key != null && !key.isEmpty(), "field '" + name + "' has an empty or null element");
-            requireSize("idempotency key", Contents.ofUtf8(key), Limits.MAX_IDEMPOTENCY_KEY_BYTES);
-            keys.add(new IdempotencyKey(key, isSingleCustomer));
+            String fieldName, @Nullable List<String> elements, List<IdempotencyKey> keys) {
+        for (String element : Objects.requireNonNullElse(elements, List.<String>of())) {
+            String text = Objects.requireNonNullElse(element, "");
+            Contents key = fieldName.endsWith("_base64") ? decodeBase64(fieldName, text) : Contents.ofUtf8(text);
+            requireArgument(key.size() > 0, "field '" + fieldName + "' has an empty or null element");
+            requireSize("idempotency key", key, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+            keys.add(new IdempotencyKey(key, fieldName.startsWith("single_customer_keys")));
         }
     }
 
@@ -285,12 +289,16 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         if (fields.value() != null || fields.valueBase64() == null) {
             throw CommandException.createInvalidArgument("a record needs exactly one of 'value' and 'value_base64'");
         }
+        return decodeBase64("value_base64", fields.valueBase64());
+    }
+
+    private static Contents decodeBase64(String fieldName, String text) {
         try {
             // PostgreSQL and MySQL break base64 into lines. The MIME decoder would skip every other character too.
-            return Contents.copyOf(Base64.getDecoder()
-                    .decode(fields.valueBase64().replace("\n", "").replace("\r", "")));
+            return Contents.copyOf(
+                    Base64.getDecoder().decode(text.replace("\n", "").replace("\r", "")));
         } catch (IllegalArgumentException quotesContents) {
-            throw CommandException.createInvalidArgument("field 'value_base64' is not valid base64");
+            throw CommandException.createInvalidArgument("field '" + fieldName + "' is not valid base64");
         }
     }
 
@@ -337,6 +345,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 overriddenLineKeys
                         .computeIfAbsent(lineNumbers.getLast(), _ -> new ArrayList<>())
                         .addAll(entry.idempotencyKeys());
+                // The keys must also precede the records of the lines in between.
+                batch.idempotencyKeys().addAll(entry.idempotencyKeys());
                 continue;
             }
             if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.cli.console.Console;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
@@ -87,7 +88,7 @@ class CustomerRestorerTest {
         assertThat(sentOptions)
                 .hasSize(2)
                 .flatMap(RestoreOptions::idempotencyKeys)
-                .isEqualTo(keys);
+                .isEqualTo(keys.stream().map(Contents::ofUtf8).toList());
         assertThat(sentOptions.getLast().exportDigest()).isEqualTo("0a");
 
         restoreFile(line.formatted("pay-1", "0a") + line.formatted("pay-2", "0b"), this::acceptPart);

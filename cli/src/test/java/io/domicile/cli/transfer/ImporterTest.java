@@ -32,6 +32,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImporterTest {
     private static final String LINE = formatLine(0, "value");
@@ -105,6 +107,30 @@ class ImporterTest {
         });
 
         assertThat(summary.recordCount()).isEqualTo(1_001);
+        assertThat(earlyBatchCount.get()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesRecordsOnlyAfterKeysOfFirstLineIfAllLinesHaveKeys(boolean overridesFirstLine) throws IOException {
+        AtomicBoolean hasStoredKey = new AtomicBoolean();
+        AtomicLong earlyBatchCount = new AtomicLong();
+        String otherLine = LINE_WITH_KEYS.replace("pay-1", "other");
+        String laterLines = IntStream.range(0, 3 * Limits.MAX_OPERATIONS)
+                .mapToObj(index -> otherLine.replace(": \"key", ": \"key" + index))
+                .collect(Collectors.joining());
+
+        runImport(LINE_WITH_KEYS + laterLines + (overridesFirstLine ? otherLine : ""), batch -> {
+            // Only the first line has a second idempotency key to add to its batch.
+            if (batch.idempotencyKeys().stream().distinct().count() == 2) {
+                Polling.sleep(Duration.ofMillis(200));
+                hasStoredKey.set(true);
+            } else if (!hasStoredKey.get()) {
+                earlyBatchCount.incrementAndGet();
+            }
+        });
+
+        assertThat(hasStoredKey).isTrue();
         assertThat(earlyBatchCount.get()).isZero();
     }
 

@@ -252,8 +252,7 @@ final class CustomerUpdate {
         // The other system records can have the version of the next write.
         long inheritedVersion = page.getMutationsList().stream()
                 .filter(record -> Floors.getIncarnation(record.getVersion()) < incarnation)
-                .filter(record -> !SystemKeys.isSystemKey(record.getKey())
-                        || ResultKeys.isKeyedResult(Slice.copyOf(record.getKey())))
+                .filter(record -> !SystemKeys.isSystemKey(record.getKey()) || ResultKeys.isKeyedResult(record))
                 .mapToLong(StoredRecord::getVersion)
                 .reduce(list.getLast().getInheritedVersion(), Math::max);
         list.add(list.removeLast().toBuilder()

@@ -61,7 +61,7 @@ final class UnversionedResults {
             return false;
         }
         StoredRecord record = Versions.decodeMutation(version);
-        if (!ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))) {
+        if (!ResultKeys.isKeyedResult(record)) {
             return false;
         }
         Response response = StoredResults.decodeResponse(record);

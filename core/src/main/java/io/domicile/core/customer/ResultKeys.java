@@ -5,6 +5,8 @@ import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.RequestIdView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.StoredResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,23 +28,29 @@ public final class ResultKeys {
         return SystemKeys.isSystemKey(key) && key.getLength() > 1 && "irs".indexOf(key.getByte(1)) >= 0;
     }
 
-    /** Returns whether {@code key} is that of the result of a caller's idempotency key. */
-    public static boolean isKeyedResult(Slice key) {
-        return isResultKey(key) && key.getByte(1) == 'i' && !isMarker(key);
+    /** Returns whether {@code record} is the result of a caller's idempotency key. */
+    public static boolean isKeyedResult(StoredRecord record) {
+        return record.getKey().startsWith(SystemKeys.FIRST_RESULT) && !isMarker(record);
     }
 
-    /** Returns the idempotency key whose result is the record {@code key}, or null. Omits the namespace of role {@code operator}. */
-    public static @Nullable String findIdempotencyKey(ByteString key) {
-        return isKeyedResult(Slice.copyOf(key)) && key.substring(PREFIX_BYTES).isValidUtf8()
-                ? key.substring(PREFIX_BYTES).toStringUtf8()
-                : null;
+    /** Returns the idempotency key of a {@code result} that {@link #isKeyedResult} accepts. */
+    public static ByteString getIdempotencyKey(StoredRecord result) {
+        return result.getKey().substring(PREFIX_BYTES);
     }
 
-    public static boolean isMarker(Slice key) {
-        return key.getLength() == MARKER_PREFIX.size() + Limits.KEY_DIGEST_BYTES
-                && SystemKeys.isSystemKey(key)
-                && ByteBuffer.wrap(key.getArray(), key.getOffset(), MARKER_PREFIX.size())
-                        .equals(MARKER_PREFIX.asReadOnlyByteBuffer());
+    /** Returns whether {@code result} can be in the namespace of role {@code operator}. A binary key can have the same first byte. */
+    static boolean hasOperatorPrefix(StoredRecord result) {
+        return getIdempotencyKey(result).startsWith(SystemKeys.FIRST_RESULT.substring(0, 1));
+    }
+
+    /** A binary idempotency key can have the prefix and the size of a marker, but its result has a response. */
+    public static boolean isMarker(StoredRecord record) {
+        return record.getKey().size() == MARKER_PREFIX.size() + Limits.KEY_DIGEST_BYTES
+                && record.getKey().startsWith(MARKER_PREFIX)
+                && Slice.copyOf(record.getValue())
+                        .parseMessage(StoredResult.parser())
+                        .getResponse()
+                        .isEmpty();
     }
 
     /** Returns the key of the record for {@code TransactionPart.marker}. */

@@ -3,6 +3,7 @@ package io.domicile.core.customer;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
@@ -10,6 +11,12 @@ import io.domicile.protocol.wire.StoredResult;
 
 /** Reads and edits the records that have a {@link StoredResult}. */
 public final class StoredResults {
+    /** Distinguishes a key of an export page from a marker, which has no response. */
+    private static final ByteString EXPORTED_RESPONSE = Response.newBuilder()
+            .setFailure(Failure.getDefaultInstance())
+            .build()
+            .toByteString();
+
     private StoredResults() {}
 
     public static Response decodeResponse(StoredRecord record) {
@@ -27,8 +34,7 @@ public final class StoredResults {
 
     /** Returns the value for a restore to store. Without the flag, a backup takes a record that is newer than its response for unversioned. */
     public static ByteString markOwnVersion(StoredRecord record) {
-        return ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))
-                        && decodeResponse(record).hasTransaction()
+        return ResultKeys.isKeyedResult(record) && decodeResponse(record).hasTransaction()
                 ? decodeResult(record).toBuilder()
                         .setHasOwnVersion(true)
                         .build()
@@ -38,11 +44,16 @@ public final class StoredResults {
 
     /** Returns whether an export has the idempotency key of {@code record}. It omits those of creations, re-homes and moves. */
     public static boolean isExported(StoredRecord record) {
-        if (ResultKeys.findIdempotencyKey(record.getKey()) == null) {
+        if (!ResultKeys.isKeyedResult(record)) {
             return false;
         }
         Response response = decodeResponse(record);
-        return !response.hasPlacement() && !response.hasMove();
+        Failure failure = response.getFailure();
+        boolean isOperatorDecline = ResultKeys.hasOperatorPrefix(record)
+                && failure.getCode() == FailureCode.FAILURE_CODE_CONDITION_FAILED
+                && !failure.hasOperationIndex()
+                && !failure.hasPartIndex();
+        return !response.hasPlacement() && !response.hasMove() && !isOperatorDecline;
     }
 
     /** Returns whether the idempotency key of {@code record} is known not to be that of a transaction across customers. */
@@ -53,6 +64,7 @@ public final class StoredResults {
     /** Returns what an export page has of {@code record}. */
     public static StoredRecord removeResult(StoredRecord record) {
         StoredResult result = StoredResult.newBuilder()
+                .setResponse(EXPORTED_RESPONSE)
                 .setIsSingleCustomer(isSingleCustomer(record))
                 .build();
         return record.toBuilder()

@@ -201,7 +201,7 @@ public final class Export implements ChangeObserver {
     @Override
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
-            if ((omitsSystemKeys && isOmittedSystemKey(mutation.getKey()))
+            if ((omitsSystemKeys && isOmittedSystemRecord(mutation))
                     || (omitsJournal && SystemKeys.isJournalKey(Slice.copyOf(mutation.getKey())))) {
                 continue;
             }
@@ -213,8 +213,9 @@ public final class Export implements ChangeObserver {
         }
     }
 
-    private boolean isOmittedSystemKey(ByteString key) {
-        return SystemKeys.isSystemKey(key) && !(includesIdempotencyKeys && ResultKeys.findIdempotencyKey(key) != null);
+    private boolean isOmittedSystemRecord(StoredRecord record) {
+        return SystemKeys.isSystemKey(record.getKey())
+                && !(includesIdempotencyKeys && ResultKeys.isKeyedResult(record));
     }
 
     private void writeRecord(RecordView record, ProtoWriter target) {

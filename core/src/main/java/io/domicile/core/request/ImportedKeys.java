@@ -49,7 +49,7 @@ final class ImportedKeys {
 
     /** Adds a result to {@code change} for each of {@code keys} whose record {@code reader} does not find. */
     static void addResults(
-            List<String> keys,
+            List<ByteString> keys,
             boolean isSingleCustomer,
             Function<ByteString, @Nullable StoredRecord> reader,
             long version,
@@ -59,7 +59,7 @@ final class ImportedKeys {
                 RESULT.toBuilder().setIsSingleCustomer(isSingleCustomer).build().toByteString();
         keys.stream()
                 .distinct()
-                .map(key -> SystemKeys.FIRST_RESULT.concat(ByteString.copyFromUtf8(key)))
+                .map(SystemKeys.FIRST_RESULT::concat)
                 .filter(key -> reader.apply(key) == null)
                 .forEach(key -> change.addMutations(StoredRecord.newBuilder()
                         .setKey(key)

@@ -5,7 +5,6 @@ import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.ResultPage;
@@ -35,8 +34,7 @@ final class ListedResults {
                             fromKey.startsWith(SystemKeys.FIRST_RESULT) ? fromKey : SystemKeys.FIRST_RESULT,
                             MAX_SCANNED_BYTES,
                             record -> {
-                                if (ResultKeys.isKeyedResult(Slice.copyOf(record.getKey()))
-                                        && record.getExpiresAtMillis() > watermarkMillis) {
+                                if (ResultKeys.isKeyedResult(record) && record.getExpiresAtMillis() > watermarkMillis) {
                                     page.addResults(
                                             StoredResults.replaceResponse(record, "a restore has dropped the result"));
                                 }

@@ -50,11 +50,10 @@ final class SalvagedResults {
     boolean addRecord(StoredRecord record) {
         Slice key = Slice.copyOf(record.getKey());
         int recordBytes = record.getSerializedSize();
-        if (ResultKeys.isMarker(key)
-                && (keptBytes + recordBytes > Limits.MAX_TRANSACTION_BYTES
-                        || scannedBytes + recordBytes > MAX_SCANNED_BYTES)) {
-            // Only markers follow, which must not displace results.
-            return false;
+        if (ResultKeys.isMarker(record) && keptBytes + recordBytes > Limits.MAX_TRANSACTION_BYTES) {
+            // A marker must not displace a result. Binary idempotency keys with leading zero bytes can still follow.
+            scannedBytes += recordBytes;
+            return scannedBytes <= MAX_SCANNED_BYTES;
         }
         boolean isLarge = ResultKeys.isResultKey(key) && recordBytes > MAX_SMALL_RESULT_BYTES;
         if (record.getKey().equals(SystemKeys.HOLDS) || record.getKey().equals(SystemKeys.RESTORES)) {

@@ -243,7 +243,7 @@ public final class ControlExecutor {
                     version, mutation.isDeleted(), isRelative ? header.getWatermarkMillis() + expiry : expiry);
             mutation.writeTo(mutationWriter, Change.MUTATIONS_FIELD_NUMBER);
             // Restores and backups order an idempotency key by its version, even if its part only reads.
-            if (!SystemKeys.isSystemKey(mutation.getKey()) || ResultKeys.isKeyedResult(mutation.getKey())) {
+            if (!SystemKeys.isSystemKey(mutation.getKey()) || ResultKeys.isKeyedResult(mutation.toMessage())) {
                 header.setVersion(nextVersion);
             }
         }

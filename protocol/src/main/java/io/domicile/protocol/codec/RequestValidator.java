@@ -5,6 +5,7 @@ import static io.domicile.protocol.Requests.reportInvalid;
 import static io.domicile.protocol.Requests.reportTooLarge;
 import static io.domicile.protocol.Requests.validateCustomerId;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
@@ -19,7 +20,6 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.ReadChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,16 +97,15 @@ public final class RequestValidator {
     }
 
     /** Returns why one request cannot have {@code keys}, of which {@code maxCount} are allowed, or null. */
-    public static @Nullable Failure validateImportedKeys(List<String> keys, int maxCount) {
+    public static @Nullable Failure validateImportedKeys(List<ByteString> keys, int maxCount) {
         if (keys.size() > maxCount) {
             return createFailure(
                     FailureCode.FAILURE_CODE_TOO_LARGE,
                     "the request has " + keys.size() + " idempotency keys; the limit is " + maxCount);
         }
-        for (String key : keys) {
-            Failure failure = key.isEmpty()
-                    ? reportInvalid("an idempotency key is empty")
-                    : validateIdempotencyKey(key.getBytes(StandardCharsets.UTF_8).length);
+        for (ByteString key : keys) {
+            Failure failure =
+                    key.isEmpty() ? reportInvalid("an idempotency key is empty") : validateIdempotencyKey(key.size());
             if (failure != null) {
                 return failure;
             }

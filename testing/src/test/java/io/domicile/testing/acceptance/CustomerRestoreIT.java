@@ -123,7 +123,10 @@ class CustomerRestoreIT {
 
     @Test
     void lossOfIdempotencyKeysNeedsConfirmation() throws IOException {
-        String export = createLine("eu:lost", "balance");
+        String export = "{\"customer\": \"eu:lost\", \"idempotency_keys_base64\": [\"/wA=\"]}\n"
+                + createLine("eu:lost", "balance");
+        RequestOptions binaryKey =
+                new RequestOptions.Values(Contents.copyOf(new byte[] {-1, 0}), /* quorumRead= */ false);
 
         // The customer's id is in the same block as its key, so the digest stands for it.
         assertThat(listQuarantinedCustomers()).containsPattern("(\\p{XDigit}{32})\t\\1\teu-1\tdamaged");
@@ -134,6 +137,8 @@ class CustomerRestoreIT {
         assertThat(runRestore("eu:lost", export, "--yes").requireSuccess().stdout())
                 .contains("idempotency keys");
 
+        assertThatThrownBy(() -> client.transact("eu:lost", List.of(Operation.add("balance", 100)), binaryKey))
+                .hasMessageContaining("before an export");
         assertThat(client.get("eu:lost", "balance").value()).isEqualTo(Contents.ofUtf8("100"));
     }
 

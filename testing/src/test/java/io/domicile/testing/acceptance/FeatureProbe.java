@@ -77,7 +77,7 @@ final class FeatureProbe {
         cluster.runCommand("customer", "purge", purgedId, "--wait", "--yes").requireSuccess();
         cluster.runCommand("backup", "create", "--region=" + REGION).requireSuccess();
         if (readBackup(readerId, BackupQuery.newBuilder().setIncludesSystemRecords(true)).getRecordsList().stream()
-                .filter(record -> ResultKeys.isKeyedResult(Slice.copyOf(record.getKey())))
+                .filter(record -> ResultKeys.isKeyedResult(record))
                 .anyMatch(record -> Slice.copyOf(record.getValue())
                         .parseMessage(StoredResult.parser())
                         .getHasOwnVersion())) {

@@ -1,16 +1,28 @@
 package io.domicile.testing.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.domicile.client.BlockingClient;
+import io.domicile.client.Contents;
+import io.domicile.client.DomicileClient;
+import io.domicile.client.Operation;
+import io.domicile.client.Part;
+import io.domicile.client.PlacementOptions;
+import io.domicile.client.RequestOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One jurisdiction with an agent recovers from copies, with all receipts and audit logs. Each test has its own customers. */
 class LostHistoryIT {
@@ -135,6 +147,57 @@ class LostHistoryIT {
         assertThat(steps.findBalance("eu", "eu:imported"))
                 .as("the balance after the retry")
                 .contains(900L);
+    }
+
+    /** Two keys start like those of role {@code operator}, and two have the shape of a marker. */
+    @ParameterizedTest
+    @ValueSource(strings = {"export", "backup export"})
+    void exportKeepsBinaryIdempotencyKeys(String exportCommand) throws IOException {
+        String prefix = "eu:" + exportCommand.replace(' ', '-');
+        String source = prefix + "-source";
+        String target = prefix + "-target";
+        String payee = prefix + "-payee";
+        List<String> keyPrefixes = List.of("9c07e1d4", "ff07e1d4", "00000000" + "ab".repeat(15));
+        List.of(source, target, payee).forEach(steps::openAccount);
+        try (DomicileClient client = CLUSTER.openClient("eu-1", "admin")) {
+            BlockingClient admin = client.asBlocking();
+            BiConsumer<String, String> sendWrite = (customerId, keyPrefix) ->
+                    admin.transact(customerId, List.of(Operation.add("balance", -1)), createKey(keyPrefix + "01"));
+            BiConsumer<String, String> sendTransfer = (customerId, keyPrefix) -> admin.transactAcross(
+                    List.of(
+                            Part.of(customerId, Operation.add("balance", -1)),
+                            Part.of(payee, Operation.add("balance", 1))),
+                    createKey(keyPrefix + "02"));
+            keyPrefixes.forEach(keyPrefix -> sendWrite.andThen(sendTransfer).accept(source, keyPrefix));
+            admin.rehome(source, "eu-1", false, RequestOptions.withIdempotencyKey("accepted"));
+            assertThatThrownBy(() -> admin.rehome(
+                            source,
+                            "eu-1",
+                            false,
+                            PlacementOptions.withIdempotencyKey("declined").withExpectedEpoch(1_000)))
+                    .hasMessageStartingWith("condition_failed");
+            steps.createRestorePoint();
+            String exported = steps.runCommand(exportCommand + " " + source);
+            Path file = Files.writeString(steps.directory().resolve("binary.jsonl"), exported.replace(source, target));
+
+            steps.runCommand("import " + file);
+
+            for (String keyPrefix : keyPrefixes) {
+                assertThatThrownBy(() -> sendWrite.accept(target, keyPrefix)).hasMessageContaining("before an export");
+                assertThatThrownBy(() -> sendTransfer.accept(target, keyPrefix))
+                        .hasMessageContaining("before an export");
+            }
+            assertThat(steps.findBalance("eu", target)).contains(RecoverySteps.INITIAL_BALANCE - 6);
+            assertThat(exported)
+                    .as("the export, which omits markers and the keys of re-homes")
+                    .containsPattern("\"idempotency_keys_base64\":\\[[^,]+,[^,]+,[^,]+]")
+                    .containsPattern("\"single_customer_keys_base64\":\\[[^,]+,[^,]+,[^,]+]")
+                    .doesNotContain("\"idempotency_keys\"");
+        }
+    }
+
+    private static RequestOptions createKey(String hexKey) {
+        return new RequestOptions.Values(Contents.copyOf(HexFormat.of().parseHex(hexKey)), /* quorumRead= */ false);
     }
 
     @Test

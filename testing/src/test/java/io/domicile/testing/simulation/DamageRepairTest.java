@@ -404,7 +404,9 @@ class DamageRepairTest {
 
             restoreFromExport(
                     script,
-                    createExportPart(script, version).addIdempotencyKeys("kept").addIdempotencyKeys("lost"));
+                    createExportPart(script, version)
+                            .addIdempotencyKeys(ByteString.copyFromUtf8("kept"))
+                            .addIdempotencyKeys(ByteString.copyFromUtf8("lost")));
 
             assertThat(sendKeyedPut(script, "large", "kept").getTransaction().getVersion())
                     .isEqualTo(version);

@@ -5,6 +5,7 @@ import static io.domicile.testing.simulation.TransferScript.createAdd;
 import static io.domicile.testing.simulation.TransferScript.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Limits;
@@ -440,7 +441,9 @@ class TransactionKeyTest {
             importKeys(
                     transfers,
                     transfers.payee,
-                    ImportKeys.newBuilder().addIdempotencyKeys("pay-1").setIsLast(true));
+                    ImportKeys.newBuilder()
+                            .addIdempotencyKeys(ByteString.copyFromUtf8("pay-1"))
+                            .setIsLast(true));
 
             assertMismatch(transfers.pay(10, "pay-1"));
             assertThat(transfers.pay(10, "pay-2").failure()).isNull();
@@ -501,7 +504,7 @@ class TransactionKeyTest {
     }
 
     private static void importKey(TransferScript transfers, Customer customer, String key) {
-        importKeys(transfers, customer, ImportKeys.newBuilder().addIdempotencyKeys(key));
+        importKeys(transfers, customer, ImportKeys.newBuilder().addIdempotencyKeys(ByteString.copyFromUtf8(key)));
     }
 
     private static void importKeys(TransferScript transfers, Customer customer, ImportKeys.Builder command) {
