@@ -10,4 +10,8 @@
 
 **Cost.** One more round trip per writing part for such a replay, and `outcome_unknown` while one of them is unavailable. A client of 0.4.0 still replays.
 
+**Open.** A model that tested this fix showed that the repeat still succeeds if the writer has no marker here: 0.4.0 has sent the first call, or the writer has left.
+Counting every missing marker as possibly undone would turn the ordinary replays of those cases into a lasting `outcome_unknown`, so it was not built.
+`refusesUndonePaymentOfPreviousRelease` and `refusesUndonePaymentOfDepartedPayer` are expected to fail.
+
 **Test.** `RestoredKeyTest.refusesPaymentWhoseOnlyWritingPartIsRestored` failed without the fix. `refusesPaymentFromAfterTheRestoredTime` expected a replay once the reader alone was brought back, and now only after the writers too.

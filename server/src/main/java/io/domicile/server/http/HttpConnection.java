@@ -70,6 +70,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A refusal has been sent, and further input is discarded. */
     private boolean closing;
 
+    /** The refusal is for the customer's residence, so the caller may send a body of the usual size before it reads the hint. */
+    private boolean isUploadDenied;
+
+    private boolean hasRecentInput;
+
     private boolean isExecuting;
     private boolean isExecutingAdminRequest;
     private boolean isDraining;
@@ -155,6 +160,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        hasRecentInput = true;
         watchIncompleteUpload(context);
         context.fireChannelReadComplete();
     }
@@ -168,10 +174,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 && CUSTOMER_UPLOADS.contains(exchange.head.getEndpoint())) {
             exchange.isUploadWatched = true;
             departures.watchUpload(
-                    context.channel(),
-                    exchange.head.getCustomerId(),
-                    () -> !exchange.equals(receiving),
-                    denial -> refuseAndClose(context, denial));
+                    context.channel(), exchange.head.getCustomerId(), () -> !exchange.equals(receiving), denial -> {
+                        isUploadDenied = true;
+                        refuseAndClose(context, denial);
+                    });
         }
     }
 
@@ -354,7 +360,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         account.close();
         decoder.discardInput(context.channel());
         writeResponse(context, exchange, omitBodyIfHead(exchange, Responses.createErrorResponse(refusal)));
-        context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        scheduleClose(context);
+    }
+
+    private void scheduleClose(ChannelHandlerContext context) {
+        hasRecentInput = false;
+        Runnable check = () -> {
+            if (isUploadDenied && hasRecentInput) {
+                scheduleClose(context);
+            } else {
+                context.close();
+            }
+        };
+        context.executor().schedule(check, LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
     private ChannelFuture writeResponse(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {

@@ -105,6 +105,26 @@ class HttpConnectionTest {
         assertThat(calls).extracting(Call::endpoint).doesNotContain(Endpoint.PUT_RECORD);
     }
 
+    /** Many callers read the response only after they have sent the whole body. */
+    @Test
+    void discardsDeniedUploadUntilItPauses() {
+        sendText(PUT + "Content-Length: 100\r\n\r\nv");
+        failProbes(ErrorCode.CUSTOMER_NOT_FOUND);
+
+        for (int second = 0; second < 20; second++) {
+            channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            channel.runPendingTasks();
+            assertThat(channel.isOpen()).as("open after %d s", second).isTrue();
+            sendText("v");
+        }
+
+        for (int second = 0; second < 10; second++) {
+            channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            channel.runPendingTasks();
+        }
+        assertThat(channel.isOpen()).isFalse();
+    }
+
     @Test
     void continuesUploadWhileProbesAreUnavailable() {
         sendText(PUT + "Content-Length: 2\r\n\r\nv");

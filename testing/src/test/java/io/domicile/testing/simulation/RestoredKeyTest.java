@@ -22,6 +22,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionResult;
+import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and seeds keep the idempotency key of a payment together with its effect, although the first part only reads. */
 class RestoredKeyTest {
@@ -130,6 +132,42 @@ class RestoredKeyTest {
             restoreCustomer(transfers.payer, time);
 
             assertThat(transfers.transact("fee-1", parts)).matches(RestoredKeyTest::isUndone);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A client of release 0.4.0 stores no markers", withExceptions = KnownBugException.class)
+    void refusesUndonePaymentOfPreviousRelease() {
+        repeatUndonePaymentWithoutMarker(/* hasPayerLeft= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The payer's marker and restores have left with it",
+            withExceptions = KnownBugException.class)
+    void refusesUndonePaymentOfDepartedPayer() {
+        repeatUndonePaymentWithoutMarker(/* hasPayerLeft= */ true);
+    }
+
+    private void repeatUndonePaymentWithoutMarker(boolean hasPayerLeft) {
+        runWithAgent(PREVIOUS_LEVEL, () -> {
+            List<Request.Builder> parts = List.of(createRead(guardian), createAdd(transfers.payer, -10));
+            long time = awaitRestorePoint();
+            transfers.coordinator.omitsMarkers = !hasPayerLeft;
+            assertThat(transfers.transact("fee-1", parts).failure()).isNull();
+            transfers.coordinator.omitsMarkers = false;
+            awaitRestorePoint();
+            restoreCustomer(transfers.payer, time);
+            if (hasPayerLeft) {
+                transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, "us"));
+                script.waitUntil(
+                        () -> script.cluster.monitor.getTracker(transfers.payer).getOwner() != EU);
+                script.runForMillis(5_000);
+            }
+
+            Outcome<TransactionResult> repeat = transfers.transact("fee-1", parts);
+
+            KnownBugException.checkPromise(() -> assertThat(repeat.failure()).isNotNull());
         });
     }
 
