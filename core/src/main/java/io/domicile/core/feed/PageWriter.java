@@ -231,7 +231,12 @@ final class PageWriter {
         window.setCustomerTime(time);
         if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
             JournalReader.Entry next = breaks.isEmpty() ? null : breaks.getFirst();
-            if (next == null || !tryWriteRestore(next, time, customerId)) {
+            long breakTime = next == null ? header.getCommitTime() : next.time();
+            if (isForBackup
+                    && new RestoreStepReader(customers.getStore(), digest).startsAfter(breakTime, time, endTime)) {
+                // A postponement would end the chain, which the next window continues with that restore.
+                window.setCustomerTime(endTime);
+            } else if (next == null || !tryWriteRestore(next, time, customerId)) {
                 startSnapshot(next, customerId);
             }
         }

@@ -40,6 +40,12 @@ record RestoreStepReader(RecordStore store, Digest digest) {
         return true;
     }
 
+    /** Returns whether the restore with a step at {@code stepTime} is the first change since {@code knownTime}, and follows {@code endTime}. */
+    boolean startsAfter(long stepTime, long knownTime, long endTime) {
+        NavigableMap<Long, RestoreStep> stepsByTime = stepTime > endTime ? readSteps(stepTime, knownTime) : null;
+        return stepsByTime != null && stepsByTime.firstKey() > endTime;
+    }
+
     private @Nullable NavigableMap<Long, RestoreStep> readSteps(long endTime, long knownTime) {
         NavigableMap<Long, RestoreStep> stepsByTime = new TreeMap<>();
         for (long time = endTime; time > knownTime; ) {

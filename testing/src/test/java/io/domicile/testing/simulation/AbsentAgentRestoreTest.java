@@ -50,6 +50,42 @@ class AbsentAgentRestoreTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hasStatesAfterRestoreThatFollowsOpenWindow(boolean isFinishedBeforeRead) {
+        BackupScript.run(backups -> {
+            SimulatedBackupAgent agent = backups.getAgent(EU);
+            RestoreRecords.Builder first = stopAgentAndCreatePart(backups, "key", "restored");
+            for (int index = 0; index < 24; index++) {
+                backups.script.write(EU, "other", "v".repeat(200_000));
+            }
+            boolean[] isInWindow = {false};
+            agent.pageEditor = page -> {
+                isInWindow[0] |= page.getEventsList().stream().anyMatch(event -> event.getMutationsCount() > 0);
+                return page;
+            };
+            agent.start();
+            backups.script.waitUntil(() -> isInWindow[0]);
+            backups.script.cutLinks((from, to) -> from == agent.machine || to == agent.machine);
+            long epoch = sendFirstPart(backups, first);
+            if (!isFinishedBeforeRead) {
+                backups.script.healLinks();
+                long restorePoint = agent.createReport().getRestorePoint();
+                backups.script.waitUntil(() -> agent.createReport().getRestorePoint() > restorePoint);
+                backups.script.cutLinks((from, to) -> from == agent.machine || to == agent.machine);
+            }
+            sendLastPart(backups, createPart(backups, "other", "second part"), epoch);
+            backups.script.write(EU, "key", "later");
+            long timeAfter = backups.takeTime(EU);
+            backups.script.write(EU, "key", "newest");
+
+            backups.script.healLinks();
+            backups.waitForRestorePoint(EU);
+
+            assertThat(backups.readExactValues(EU, timeAfter)).containsExactly("later", "second part");
+        });
+    }
+
     @Test
     void hasStateBetweenPurgeAndGroupRestore() {
         BackupScript.run(backups -> {
