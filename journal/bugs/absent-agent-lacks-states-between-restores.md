@@ -12,10 +12,17 @@ The predecessors' times prove that no change is missing. Otherwise the agent tak
 
 **Cost.** The log and the store have each value of such a restore twice, up to 4 MiB per customer. The agent saves a snapshot. The effect on speed was not measured.
 
-**Tests.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` failed before. `AbsentAgentRestoreTest` has the gap, a purge in place of the first restore, the limit and the erasure of the steps.
+**Tests.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` failed before. `AbsentAgentRestoreTest` has the gap, a purge in place of the first restore, the limit and the erasure of the steps. It also checks that no step or gap is stored before `upgrade finalize`.
 
-**Open.** The gap remains if neither restore reaches the agent as one change: it exceeds 4 MiB, replaces all records, or spans the end of a window. `hasStateBetweenTwoLargeRestores` is expected to fail.
-A step cannot be larger, since it shares an entry of 8 MiB with its change.
+**Open.** The gap remains if neither restore reaches the agent as one change: it exceeds 4 MiB, replaces all records, or spans the end of a window.
+A step cannot be larger, since it shares an entry of 8 MiB with its change. These tests of `AbsentAgentRestoreTest` are expected to fail. A model that wrote them found the last two cases, which need only one restore; no fix was tried for those.
+
+| Case | Tests |
+|---|---|
+| Two large restores, or a purge or an arrival before one | `hasStateBetweenTwoLargeRestores`, `hasStateBetweenPurgeAndLargeRestore`, `hasStateBetweenArrivalAndLargeRestore` |
+| Two restores that each span the end of a window | `hasStateBetweenTwoRestoresThatAgentReadsUnfinished` |
+| A restore that replaces all records. It removes the journal too, so the agent misses even an ordinary write before it. | `hasStateBetweenTwoRestoresThatReplaceAllRecords`, `hasStateBetweenWriteAndRestoreThatReplacesAllRecords` |
+| One large or unfinished restore. The agent has the last write before it, but the snapshot ends the chain's exact times there, so it offers the right values as an earlier state. | `hasExactStateBetweenWriteAndLargeRestore`, `hasExactStateBeforeRestoreThatAgentReadsUnfinished` |
 
 | Other attempt | Result |
 |---|---|

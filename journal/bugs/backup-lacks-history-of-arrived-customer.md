@@ -29,4 +29,5 @@ the leader adds the replaced records for every customer whose generation is not 
 | More than 2 KiB on full disks | Storing them was the earlier behavior, and [stopped erasures](replaced-records-use-up-log-reserve.md). |
 | An absence beyond the feed's retention (`hasStateFromAbsenceBeyondRetentionOfFeed`) | The nodes have dropped those values, as the retention orders. Keeping them for a dead agent has no bound, and would fill the nodes' disks. |
 | A recovery during the absence (`hasStateBetweenRecoveryAndNewSnapshot`) | Built and undone: the first window of the new incarnation ended at the agent's old position, and every write after a recovery had its replaced records. The test still failed. The feed postponed those snapshots, since the journal had no chain from that position, and then sent the newest state. |
-| A leader that has got the arrival by a copy, or has restarted after a clearing restore in generation 0 | Known from the code only, and not tried. |
+| A leader that has got the arrival by a copy (`hasStateOfArrivalThatNextLeaderGotByCopy`) | No fix was tried. A replica notes only the arrivals that it applies from the log. The same steps without the copy pass. |
+| A leader that has restarted after a clearing restore in generation 0 (`hasStateOfRestoreThatReplacedAllRecordsBeforeRestart`) | No fix was tried. The header has no trace of that restore. The same steps without the restart pass. |

@@ -26,6 +26,7 @@ Until they are stored, the system record `DROPPED_RESULTS` makes another restore
 **Cost.** One request per 128 KiB of results, and one per 500 keys, each with an entry in the audit log. One lookup per part of any restore. None of this was timed.
 
 **Open.** If the command ends between its first part and its last key, only it had the dropped keys. The next run reports that. Keeping them needs a staged replacement of the customer in the store, or a file of contents that outlasts
-the command; neither was built. Only the home replica is listed, so a peer still contributes at most 8 MiB. `ManyKeysRestoreTest.repeatOfInterruptedRestoreKeepsOldestOfManyKeys` is expected to fail.
+the command; neither was built. Only the home replica is listed, so a peer still contributes at most 8 MiB. In `ManyKeysRestoreTest`, `repeatOfInterruptedRestoreKeepsOldestOfManyKeys`
+and `restoreKeepsOldestOfManyKeysThatOnlyOtherReplicasCanRead` are expected to fail. In both, the restore asks for consent first.
 
 **Tests.** `ManyKeysRestoreTest.restoreKeepsOldestOfManyKeys`, which now sends the command's parts in place of one with `accepts_lost_keys`, and `CustomerRestoreIT.keepsIdempotencyKeysThatExceedFirstPart`.

@@ -1,21 +1,29 @@
 package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.UndoneWrites;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.BackupChain;
+import io.domicile.protocol.wire.BackupChains;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.RecordStore;
 import io.domicile.testing.KnownBugException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +31,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent that reads the feed after restores has the same states as one that has followed it. */
 class AbsentAgentRestoreTest {
+    /** The key of a customer's {@link BackupChains} in a repository. */
+    private static final ByteString CHAINS_KEY = ByteString.copyFromUtf8("b");
+
     @Test
     void hasEveryStateExceptDuringUnfinishedRestore() {
         BackupScript.run(backups -> {
@@ -133,6 +144,192 @@ class AbsentAgentRestoreTest {
             KnownBugException.throwIf(values.isEmpty(), "the backup has no state of that time");
             assertThat(values).extracting(String::length).containsExactly(largeValue.length(), largeValue.length());
         });
+    }
+
+    /** The earlier state that the agent offers does have the right values. */
+    @Test
+    @ExpectedToFail(
+            value = "A late snapshot ends the exact times at the last write",
+            withExceptions = KnownBugException.class)
+    void hasExactStateBetweenWriteAndLargeRestore() {
+        BackupScript.run(backups -> {
+            backups.getAgent(EU).stop(false);
+            backups.script.write(EU, "key", "first");
+            long timeBetween = backups.takeTime(EU);
+
+            startAgentAfterLargeRestore(backups);
+
+            assertThat(readNearestValues(backups, timeBetween)).containsExactly("first");
+            backups.checkState(EU, timeBetween, "first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A large restore has no steps", withExceptions = KnownBugException.class)
+    void hasStateBetweenPurgeAndLargeRestore() {
+        BackupScript.run(backups -> {
+            backups.getAgent(EU).stop(false);
+            backups.script.waitForMove(PurgeAndHoldTest.startPurge(backups.script), MoveState.MOVE_STATE_ERASING);
+            long timeBetween = backups.takeTime(EU);
+
+            startAgentAfterLargeRestore(backups);
+
+            backups.checkState(EU, timeBetween, "old");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "A large restore has no steps", withExceptions = KnownBugException.class)
+    void hasStateBetweenArrivalAndLargeRestore() {
+        BackupScript.run(backups -> {
+            backups.script.waitForMove(backups.script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            backups.getAgent(EU).stop(false);
+            BackupTest.moveUntilServed(backups.script, US, EU);
+            long timeBetween = backups.takeTime(EU);
+
+            startAgentAfterLargeRestore(backups);
+
+            backups.checkState(EU, timeBetween, "old");
+        });
+    }
+
+    /** Runs a restore of 6 MiB in two parts, and starts the agent after it. */
+    private static void startAgentAfterLargeRestore(BackupScript backups) {
+        String largeValue = "v".repeat(3 << 20);
+        long epoch =
+                sendFirstPart(backups, createPart(backups, "key", largeValue).setRestoredVersion(getVersion(backups)));
+        sendLastPart(backups, createPart(backups, "other", largeValue), epoch);
+        assertThat(backups.readExactValues(EU, startAgent(backups)))
+                .extracting(String::length)
+                .containsExactly(largeValue.length(), largeValue.length());
+    }
+
+    /** Returns the values of the state that the agent selects for {@code time}, whether or not it is exact. */
+    private static List<String> readNearestValues(BackupScript backups, long time) {
+        return BackupTest.listValues(backups.getAgent(EU).readCustomer(backups.script.customer.digest(), time));
+    }
+
+    @Test
+    void presentAgentHasStateBetweenTwoRestoresThatReplaceAllRecords() {
+        BackupScript.run(backups -> {
+            backups.replaceAllRecords("first");
+            long timeBetween = backups.waitForRestorePoint(EU);
+            backups.replaceAllRecords("newest");
+            backups.waitForRestorePoint(EU);
+
+            assertThat(backups.readExactValues(EU, timeBetween)).containsExactly("first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Such a restore removes the journal too", withExceptions = KnownBugException.class)
+    void hasStateBetweenTwoRestoresThatReplaceAllRecords() {
+        checkStateBeforeFullRestore(backups -> backups.replaceAllRecords("first"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Such a restore removes the journal too", withExceptions = KnownBugException.class)
+    void hasStateBetweenWriteAndRestoreThatReplacesAllRecords() {
+        checkStateBeforeFullRestore(backups -> backups.script.write(EU, "key", "first"));
+    }
+
+    /** {@code firstChange} runs while the agent is absent, and leaves the value "first". */
+    private static void checkStateBeforeFullRestore(Consumer<BackupScript> firstChange) {
+        BackupScript.run(backups -> {
+            backups.getAgent(EU).stop(false);
+            firstChange.accept(backups);
+            long timeBetween = backups.takeTime(EU);
+            backups.replaceAllRecords("newest");
+
+            long newestTime = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, newestTime)).containsExactly("newest");
+            backups.checkState(EU, timeBetween, "first");
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The feed joins only the steps that are all in one window",
+            withExceptions = KnownBugException.class)
+    void hasStateBetweenTwoRestoresThatAgentReadsUnfinished() {
+        BackupScript.run(backups -> {
+            long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", "first"));
+            startAgent(backups);
+            backups.getAgent(EU).stop(false);
+            sendLastPart(backups, createPart(backups, "other", "first"), epoch);
+            long timeBetween = backups.takeTime(EU);
+
+            startAgentDuringRestore(backups);
+
+            backups.checkState(EU, timeBetween, "first", "first");
+        });
+    }
+
+    /** The earlier state that the agent offers does have the right values. */
+    @Test
+    @ExpectedToFail(
+            value = "A late snapshot ends the exact times at the last write",
+            withExceptions = KnownBugException.class)
+    void hasExactStateBeforeRestoreThatAgentReadsUnfinished() {
+        BackupScript.run(backups -> {
+            long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", "first"));
+            sendLastPart(backups, createPart(backups, "other", "first"), epoch);
+            long timeBetween = backups.takeTime(EU);
+
+            startAgentDuringRestore(backups);
+
+            assertThat(readNearestValues(backups, timeBetween)).containsExactly("first", "first");
+            backups.checkState(EU, timeBetween, "first", "first");
+        });
+    }
+
+    /** Runs a restore of two parts, between which the agent reads the feed. */
+    private static void startAgentDuringRestore(BackupScript backups) {
+        long epoch =
+                sendFirstPart(backups, createPart(backups, "key", "second").setRestoredVersion(getVersion(backups)));
+        startAgent(backups);
+        sendLastPart(backups, createPart(backups, "other", "second"), epoch);
+        assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU))).containsExactly("second", "second");
+    }
+
+    /** Release 0.4.0 must be able to read the nodes' stores and the repository after a rollback. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureSet.RELEASE_0_5_LEVEL - 1, FeatureSet.RELEASE_0_5_LEVEL})
+    void storesRestoreStepsAndGapsOnlyAfterFinalize(int featureLevel) {
+        BackupScript.runAtLevel(featureLevel, backups -> {
+            List<RecordStore> agentStores = new ArrayList<>();
+            backups.getAgent(EU).storeEditor = agentStores::add;
+            long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", "restored"));
+            long firstPartTime = readCommitTime(backups);
+            sendLastPart(backups, createPart(backups, "other", "second part"), epoch);
+            long lastPartTime = readCommitTime(backups);
+
+            long newestTime = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, newestTime)).containsExactly("restored", "second part");
+            List<BackupChain> chains = agentStores.stream()
+                    .map(store -> store.getRecord(backups.script.customer.digest(), CHAINS_KEY))
+                    .filter(Objects::nonNull)
+                    .flatMap(record ->
+                            Slice.copyOf(record.getValue())
+                                    .parseMessage(BackupChains.parser())
+                                    .getChainsList()
+                                    .stream())
+                    .toList();
+            assertThat(chains).isNotEmpty();
+            assertThat(List.of(
+                            backups.script.hasStoredRecord(SystemKeys.forRestoreStep(firstPartTime)),
+                            backups.script.hasStoredRecord(SystemKeys.forRestoreStep(lastPartTime)),
+                            chains.stream().anyMatch(chain -> chain.getGapsCount() > 0)))
+                    .as("whether the first step, the last step and a gap are stored at level %d", featureLevel)
+                    .containsOnly(featureLevel == FeatureSet.RELEASE_0_5_LEVEL);
+        });
+    }
+
+    private static long readCommitTime(BackupScript backups) {
+        backups.script.runForMillis(500);
+        return backups.transfers.getHeader(backups.script.customer).getCommitTime();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.backup.BackupException;
+import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -68,19 +69,97 @@ class BackupCoverageTest {
             backups.getAgent(US).stop(false);
             BackupTest.moveUntilServed(script, EU, US);
             long arrivalTime = backups.takeTime(US);
-            // After a checkpoint, no node replays the arrival.
-            for (int index = 0; index < 10; index++) {
-                script.write(US, "large", "v".repeat(50_000));
-                script.runForMillis(500);
-            }
-            script.cluster.listNodes(US).forEach(node -> node.holdDown(true));
-            script.cluster.listNodes(US).forEach(SimulatedNode::release);
-            script.waitUntilSettled();
+            writeLargeValues(script, US);
+            restartNodes(script, US);
 
             writeTwiceAndStartAgent(backups, US);
 
             assertThat(backups.readExactValues(US, arrivalTime)).containsExactly("old");
         });
+    }
+
+    @Test
+    void hasStateOfRestoreThatReplacedAllRecords() {
+        checkStateOfFullRestore(/* restartsNodes= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a restart, only a generation above 0 gets replaced records",
+            withExceptions = KnownBugException.class)
+    void hasStateOfRestoreThatReplacedAllRecordsBeforeRestart() {
+        checkStateOfFullRestore(/* restartsNodes= */ true);
+    }
+
+    private static void checkStateOfFullRestore(boolean restartsNodes) {
+        BackupScript.runWithSettings(FaultScript.createCheckpointingSettings(), backups -> {
+            backups.getAgent(EU).stop(false);
+            backups.replaceAllRecords("restored");
+            long restoreTime = backups.takeTime(EU);
+            writeLargeValues(backups.script, EU);
+            if (restartsNodes) {
+                restartNodes(backups.script, EU);
+            }
+
+            writeTwiceAndStartAgent(backups, EU);
+
+            backups.checkState(EU, restoreTime, "restored");
+        });
+    }
+
+    @Test
+    void hasStateOfArrivalThatNextLeaderGotFromLog() {
+        checkStateOfArrivalAfterRehome(/* isCopied= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica notes only the arrivals that it applies from the log",
+            withExceptions = KnownBugException.class)
+    void hasStateOfArrivalThatNextLeaderGotByCopy() {
+        checkStateOfArrivalAfterRehome(/* isCopied= */ true);
+    }
+
+    /** With {@code isCopied}, the next leader is disconnected until its peers have dropped the log entry of the arrival. */
+    private static void checkStateOfArrivalAfterRehome(boolean isCopied) {
+        BackupScript.runWithSettings(ShardSettings.DEFAULT.withBufferBytes(1 << 20, 5_000), backups -> {
+            FaultScript script = backups.script;
+            SimulatedNode nextLeader = script.getNode(US, 2);
+            backups.waitForRestorePoint(US);
+            script.runForMillis(3_000);
+            backups.getAgent(US).stop(false);
+            if (isCopied) {
+                script.cutLinks((from, to) -> from == nextLeader.machine || to == nextLeader.machine);
+            }
+            BackupTest.moveUntilServed(script, EU, US);
+            long arrivalTime = backups.takeTime(US);
+            writeLargeValues(script, US);
+            script.healLinks();
+            script.runForMillis(5_000);
+            script.waitUntilSettled();
+            assertThat(script.getCounter(nextLeader, "customers_copied") > 0).isEqualTo(isCopied);
+            Request.Builder rehome = script.createRehome(nextLeader.machine.region).toBuilder();
+            rehome.getRehomeBuilder().setPinned(true);
+            assertThat(script.call(US, rehome.build()).getPlacement().getHome()).isEqualTo(nextLeader.machine.region);
+
+            writeTwiceAndStartAgent(backups, US);
+
+            backups.checkState(US, arrivalTime, "old");
+        });
+    }
+
+    /** Causes checkpoints, after which no node replays the earlier changes. */
+    private static void writeLargeValues(FaultScript script, int jurisdiction) {
+        for (int index = 0; index < 10; index++) {
+            script.write(jurisdiction, "large", "v".repeat(50_000));
+            script.runForMillis(500);
+        }
+    }
+
+    private static void restartNodes(FaultScript script, int jurisdiction) {
+        script.cluster.listNodes(jurisdiction).forEach(node -> node.holdDown(true));
+        script.cluster.listNodes(jurisdiction).forEach(SimulatedNode::release);
+        script.waitUntilSettled();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -139,6 +140,16 @@ final class BackupScript {
                 .toList();
     }
 
+    /** Throws a {@link KnownBugException} if {@code time} is in a gap. Any other mismatch is an ordinary failure. */
+    void checkState(int jurisdiction, long time, String... expectedValues) {
+        BackupCustomer copy = getAgent(jurisdiction).readCustomer(script.customer.digest(), time);
+        KnownBugException.throwIf(
+                copy.getMatch() == BackupMatch.BACKUP_MATCH_EARLIER
+                        || copy.getMatch() == BackupMatch.BACKUP_MATCH_LATER,
+                "the backup has no state of time " + time + ": " + copy.getMatch());
+        assertThat(readExactValues(jurisdiction, time)).containsExactly(expectedValues);
+    }
+
     /** Makes the feed of {@code eu} look like that of release 0.4.0. */
     void omitLinks() {
         getAgent(EU).pageEditor = page -> {
@@ -183,6 +194,18 @@ final class BackupScript {
                 customer.createRequest().setRestoreRecords(part).build()));
         assertThat(response).matches(Response::hasPlacement);
         return response.getPlacement().getEpoch();
+    }
+
+    /** Damages the payee on every replica, and replaces all its records with {@code value} under "key". */
+    void replaceAllRecords(String value) {
+        DamageRepairTest.markDamagedEverywhere(script);
+        sendRestore(
+                script.customer,
+                RestoreRecords.newBuilder()
+                        .setCustomerId(script.customer.id())
+                        .setAcceptsLostKeys(true)
+                        .addOperations(
+                                script.createPut("key", value).getTransaction().getOperations(0)));
     }
 
     /** Stops all nodes and gives them empty disks. Returns the action to run once the jurisdiction has recovered. */

@@ -666,7 +666,7 @@ class DamageRepairTest {
         damageText(script, node, VALUE, failsReads);
     }
 
-    private static void damageText(FaultScript script, SimulatedNode node, String text, boolean failsReads) {
+    static void damageText(FaultScript script, SimulatedNode node, String text, boolean failsReads) {
         node.holdDown(true);
         Device device = node.getDevice();
         for (String path : device.disk.listPaths()) {

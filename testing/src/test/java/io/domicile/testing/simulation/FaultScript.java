@@ -330,6 +330,13 @@ final class FaultScript {
                 .sum();
     }
 
+    /** Lets the followers apply the last change, and returns whether any node of {@code eu} has a record of {@link #customer} under {@code key}. */
+    boolean hasStoredRecord(ByteString key) {
+        runForMillis(500);
+        return cluster.listNodes(EU).stream()
+                .anyMatch(node -> node.findShard(0).store.getRecord(customer.digest(), key) != null);
+    }
+
     void cutLinks(BiPredicate<Machine, Machine> selector) {
         for (Machine from : cluster.machines) {
             for (Machine to : cluster.machines) {

@@ -2,6 +2,7 @@ package io.domicile.testing.simulation;
 
 import static io.domicile.testing.simulation.DamageRepairTest.createKeyedRead;
 import static io.domicile.testing.simulation.DamageRepairTest.createRestore;
+import static io.domicile.testing.simulation.DamageRepairTest.damageText;
 import static io.domicile.testing.simulation.DamageRepairTest.damageValue;
 import static io.domicile.testing.simulation.DamageRepairTest.sendWrite;
 import static io.domicile.testing.simulation.DamageRepairTest.storeValue;
@@ -9,7 +10,11 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.cli.transfer.ResultResender;
+import io.domicile.core.customer.SystemKeys;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
@@ -22,13 +27,23 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a damaged customer whose stored results exceed one change. */
 class ManyKeysRestoreTest {
+    private static final int LONG_KEY_COUNT = 30_000;
+    private static final String LONG_KEY_PREFIX = "k".repeat(250);
+
     @Test
     void restoreKeepsKeysOfOldestSmallResults() {
-        assertThat(restoreManySmallResults(10_000, "key-", /* exceedsLimit= */ false, DamageRepairTest::createRestore))
+        assertThat(restoreManySmallResults(
+                        FeatureSet.RELEASE_0_5_LEVEL,
+                        10_000,
+                        "key-",
+                        /* exceedsLimit= */ false,
+                        DamageRepairTest::createRestore))
                 .isFalse();
     }
 
@@ -42,7 +57,8 @@ class ManyKeysRestoreTest {
         assertThat(restoreLongKeys(script -> {
                     Request.Builder lastPart = createRestore(script);
                     lastPart.getRestoreRecordsBuilder()
-                            .setPreviousEpoch(resendResults(script, /* isInterrupted= */ false));
+                            .setPreviousEpoch(
+                                    resendResults(script, /* isInterrupted= */ false, /* acceptsLostKeys= */ false));
                     return lastPart;
                 }))
                 .isFalse();
@@ -55,11 +71,63 @@ class ManyKeysRestoreTest {
             withExceptions = KnownBugException.class)
     void repeatOfInterruptedRestoreKeepsOldestOfManyKeys() {
         boolean isRepeated = restoreLongKeys(script -> {
-            resendResults(script, /* isInterrupted= */ true);
+            resendResults(script, /* isInterrupted= */ true, /* acceptsLostKeys= */ false);
             return acceptLoss(script, "an interrupted restore has dropped idempotency keys");
         });
 
         KnownBugException.throwIf(isRepeated, "the repeat of the oldest write has taken effect again");
+    }
+
+    /** Only the promise fails: the restore does report the loss. */
+    @Test
+    @ExpectedToFail(value = "A peer contributes at most 8 MiB of keys", withExceptions = KnownBugException.class)
+    void restoreKeepsOldestOfManyKeysThatOnlyOtherReplicasCanRead() {
+        boolean isRepeated = restoreLongKeys(script -> {
+            damageText(script, script.getNode(EU, 0), LONG_KEY_PREFIX + 0, /* failsReads= */ false);
+            assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
+            assertThat(script.cluster.listNodes(EU))
+                    .map(node -> node.findShard(0)
+                            .store
+                            .salvageRecords(script.customer.digest(), SystemKeys.FIRST_RESULT, _ -> true))
+                    .as("whether each replica can read all results")
+                    .containsExactly(false, true, true);
+            Request.Builder lastPart = createRestore(script);
+            lastPart.getRestoreRecordsBuilder()
+                    .setPreviousEpoch(resendResults(script, /* isInterrupted= */ false, /* acceptsLostKeys= */ true));
+            return lastPart;
+        });
+
+        KnownBugException.throwIf(isRepeated, "the repeat of the oldest write has taken effect again");
+    }
+
+    /** The first part has {@code listed_version}, although no refusal below level 2 asks for it. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureSet.RELEASE_0_5_LEVEL - 1, FeatureSet.RELEASE_0_5_LEVEL})
+    void storesMarkOfDroppedResultsOnlyAfterFinalize(int featureLevel) {
+        restoreManySmallResults(
+                featureLevel,
+                LONG_KEY_COUNT,
+                LONG_KEY_PREFIX,
+                /* exceedsLimit= */ true,
+                script -> {
+                    Request.Builder restore = acceptLoss(script, "exceed 8388608 bytes");
+                    Request.Builder firstPart = restore.clone();
+                    firstPart
+                            .getRestoreRecordsBuilder()
+                            .setHasMore(true)
+                            .setListedVersion(script.getNode(EU, 0)
+                                    .findShard(0)
+                                    .store
+                                    .getHeader(script.customer.digest())
+                                    .getVersion());
+
+                    assertThat(sendWrite(script, firstPart.build())).matches(Response::hasPlacement);
+
+                    assertThat(script.hasStoredRecord(SystemKeys.DROPPED_RESULTS))
+                            .as("whether DROPPED_RESULTS is stored at level %d", featureLevel)
+                            .isEqualTo(featureLevel == FeatureSet.RELEASE_0_5_LEVEL);
+                    return restore;
+                });
     }
 
     /** Returns a restore that accepts lost keys, after one without that has failed with {@code expectedCause}. */
@@ -71,7 +139,7 @@ class ManyKeysRestoreTest {
     }
 
     /** Sends the parts with which the command line starts a restore, or only the first, and returns the last epoch. */
-    private static long resendResults(FaultScript script, boolean isInterrupted) {
+    private static long resendResults(FaultScript script, boolean isInterrupted, boolean acceptsLostKeys) {
         assertThat(sendWrite(script, createRestore(script).build()).getFailure())
                 .matches(Failure::getCanListResults);
         Function<RestoreRecords, Response> sender = part -> sendWrite(
@@ -83,7 +151,12 @@ class ManyKeysRestoreTest {
             epoch[0] = response.getPlacement().getEpoch();
         };
         try (ResultResender resender = new ResultResender(script.customer.id())) {
-            partSender.accept(resender.listResults(sender.andThen(Response::getResultPage)).toBuilder());
+            RestoreRecords firstPart = resender.listResults(sender.andThen(Response::getResultPage));
+            if (acceptsLostKeys) {
+                assertThat(sender.apply(firstPart).getFailure().getCode())
+                        .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
+            }
+            partSender.accept(firstPart.toBuilder().setAcceptsLostKeys(acceptsLostKeys));
             if (!isInterrupted) {
                 resender.sendResults(partSender);
             }
@@ -94,17 +167,25 @@ class ManyKeysRestoreTest {
     }
 
     private static boolean restoreLongKeys(Function<FaultScript, Request.Builder> lastPartFactory) {
-        return restoreManySmallResults(30_000, "k".repeat(250), /* exceedsLimit= */ true, lastPartFactory);
+        return restoreManySmallResults(
+                FeatureSet.RELEASE_0_5_LEVEL,
+                LONG_KEY_COUNT,
+                LONG_KEY_PREFIX,
+                /* exceedsLimit= */ true,
+                lastPartFactory);
     }
 
     /** Returns whether the repeat of the oldest write takes effect again. */
     private static boolean restoreManySmallResults(
+            int featureLevel,
             int writeCount,
             String keyPrefix,
             boolean exceedsLimit,
             Function<FaultScript, Request.Builder> lastPartFactory) {
         boolean[] isRepeated = {false};
-        FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
+        Topology topology = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, featureLevel);
+        FaultScript.runWithoutCustomer(topology, FaultScript.createCheckpointingSettings(), script -> {
+            script.initializeCustomer();
             script.write(EU, "read", "x".repeat(exceedsLimit ? 1 : 850));
             List<Request> writes = IntStream.range(0, writeCount)
                     .mapToObj(index -> createKeyedRead(script, keyPrefix + index))
