@@ -10,6 +10,6 @@
 
 **Cost.** One field of `BackupQuery`. Such a seed also answers `outcome_unknown` for those keys whose customers are all exact, and for earlier ones that a later snapshot has stored. The keys expire a day after `upgrade finalize`.
 
-**Limit.** By the code, a client of 0.4.0 leaves no link after `upgrade finalize` either, and the fix does not cover its results. The changelog tells applications to upgrade the client for that reason.
+**Limit.** A client of 0.4.0 leaves no link after `upgrade finalize` either, and the fix does not cover its results. The changelog tells applications to upgrade the client for that reason. `seedAfterPurgeKeepsKeyOfPreviousClientWithItsPayment` is expected to fail.
 
 **Test.** `RestoredKeyTest.seedReportsUnknownOutcomeAfterPurgeOfOneParty` failed without the fix, for both parties. `reportsUnknownOutcomeForResultsOfPreviousRelease` runs it on the results of 0.4.0.

@@ -272,6 +272,25 @@ class RestoredKeyTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A client of release 0.4.0 asks for no links", withExceptions = KnownBugException.class)
+    void seedAfterPurgeKeepsKeyOfPreviousClientWithItsPayment() {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
+            transfers.coordinator.omitsMarkers = true;
+            long time = awaitRestorePoint();
+            script.runForMillis(BEYOND_RESOLVE_DELAY_MILLIS);
+            assertThat(transfers.transact("fee-1", createFeeParts()).failure()).isNull();
+            awaitRestorePoint();
+            purgeCustomer(transfers.payer);
+            seedJurisdiction(time);
+
+            transfers.transact("fee-1", createFeeParts());
+
+            var balance = transfers.findBalance(EU, transfers.payer);
+            KnownBugException.checkPromise(() -> assertThat(balance).contains(TransferScript.INITIAL_BALANCE - 10));
+        });
+    }
+
+    @Test
     void seedOfExactStatesExecutesRetryOfLaterPayment() {
         runWithAgent(PREVIOUS_LEVEL, () -> {
             long time = awaitRestorePoint();
