@@ -11,7 +11,9 @@ import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.storage.wal.LogSettings;
+import io.domicile.testing.KnownBugException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures are admitted without any free space, but leave the log's reserve to votes and starts. */
 class FullDiskErasureTest {
@@ -112,20 +115,7 @@ class FullDiskErasureTest {
 
     @Test
     void erasureFinishesWhileFullFollowerIsBehind() {
-        ShardSettings defaults = ShardSettings.DEFAULT;
-        ShardSettings settings = new ShardSettings(
-                defaults.supportMillis(),
-                /* checkpointBytes= */ 50_000,
-                /* retainedLogBytes= */ 1_000,
-                defaults.chunkBytes(),
-                defaults.maxPendingRequests(),
-                defaults.maxTransfers(),
-                defaults.idempotencyRetentionMillis(),
-                defaults.homeFollowMillis(),
-                defaults.scrubIntervalMillis(),
-                defaults.busyRequestRate(),
-                defaults.maxBacklogBytes());
-        FaultScript.run(settings, script -> {
+        FaultScript.run(createShortLogSettings(), script -> {
             SimulatedNode follower = script.getNode(EU, 2);
             script.runForMillis(2_000);
             follower.holdDown(/* losesPower= */ false);
@@ -144,6 +134,37 @@ class FullDiskErasureTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The spill of an open import stalls the store's pipeline",
+            withExceptions = KnownBugException.class)
+    void erasureFinishesAfterCatchUpHasFilledFollowerDisk() {
+        FaultScript.runWithNeighbors(1, createShortLogSettings(), script -> {
+            SimulatedNode follower = script.getNode(EU, 2);
+            script.runForMillis(2_000);
+            follower.holdDown(/* losesPower= */ false);
+            Customer neighbor = script.neighbors.getFirst();
+            IntStream.range(0, 200).forEach(index -> PurgeSpaceTest.writeDocument(script, neighbor, index));
+            // The other nodes drop their backlogs for the follower, so it copies the neighbor.
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(0));
+            script.runForMillis(5_000);
+            script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
+            SimulatedDisk disk = follower.getDevice().disk;
+            disk.setCapacityBytes(disk.getUsedBytes() + 1_000_000);
+            follower.release();
+            script.runForMillis(20_000);
+            assertThat(follower.findShard(0).store.hasCapacity()).isFalse();
+
+            assertThat(script.await(startErasure(script, script.customer))).matches(Response::hasMove);
+            script.runForMillis(60_000);
+            long doneCountWhileFull = script.sumCounters(EU, "moves_done");
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            script.waitUntil(() -> script.sumCounters(EU, "moves_done") == 1);
+
+            KnownBugException.throwIf(doneCountWhileFull == 0, "the erasure has waited for free space");
+        });
+    }
+
+    @Test
     void revocationIsAcceptedAfterManyErasures() {
         FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             eraseCustomersOnFullDisks(script);
@@ -157,6 +178,22 @@ class FullDiskErasureTest {
 
             assertThat(editor.hasRequiredEdit()).isFalse();
         });
+    }
+
+    private static ShardSettings createShortLogSettings() {
+        ShardSettings defaults = ShardSettings.DEFAULT;
+        return new ShardSettings(
+                defaults.supportMillis(),
+                /* checkpointBytes= */ 50_000,
+                /* retainedLogBytes= */ 1_000,
+                defaults.chunkBytes(),
+                defaults.maxPendingRequests(),
+                defaults.maxTransfers(),
+                defaults.idempotencyRetentionMillis(),
+                defaults.homeFollowMillis(),
+                defaults.scrubIntervalMillis(),
+                defaults.busyRequestRate(),
+                defaults.maxBacklogBytes());
     }
 
     /** Returns false if the erasure is refused for lack of space. Otherwise it must finish. */

@@ -156,10 +156,7 @@ class PurgeSpaceTest {
             List<SimulatedNode> nodes = script.cluster.listNodes(EU);
             nodes.forEach(node -> limitFreeSpace(script, node, 8 * FREE_BYTES));
 
-            StartMove.Builder purge =
-                    StartMove.newBuilder().setDestinationJurisdiction("eu").setPurge(true);
-            script.neighbors.forEach(neighbor -> script.startUnrecordedCall(
-                    neighbor.createRequest().setStartMove(purge).build()));
+            startNeighborPurges(script);
 
             script.waitUntil(() -> nodes.stream()
                     .allMatch(node -> script.neighbors.stream()
@@ -214,6 +211,35 @@ class PurgeSpaceTest {
             replica.getDevice().disk.setCapacityBytes(Long.MAX_VALUE);
             script.waitForMove(attempt, MoveState.MOVE_STATE_DONE);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Parallel copies count the same free space", withExceptions = KnownBugException.class)
+    void replicaThatMissedSeveralPurgesCopiesOnlyAsManyCustomersAsFit() {
+        FaultScript.runWithNeighbors(6, SETTINGS, script -> {
+            SimulatedNode replica = script.getNode(EU, 2);
+            script.neighbors.forEach(neighbor ->
+                    IntStream.range(0, 2 * DOCUMENT_COUNT).forEach(index -> writeDocument(script, neighbor, index)));
+            script.runForMillis(5_000);
+            replica.holdDown(/* losesPower= */ false);
+            limitFreeSpace(script, replica, 6 * FREE_BYTES);
+            startNeighborPurges(script);
+            script.runForMillis(20_000);
+            assertThat(script.sumCounters(EU, "customers_purged")).isEqualTo(script.neighbors.size());
+
+            replica.release();
+            script.runForMillis(60_000);
+
+            KnownBugException.throwIf(!replica.findShard(0).store.hasCapacity(), "the copies have filled the disk");
+            assertThat(script.sumCounters(EU, "moves_done")).isEqualTo(script.neighbors.size());
+        });
+    }
+
+    private static void startNeighborPurges(FaultScript script) {
+        StartMove.Builder purge =
+                StartMove.newBuilder().setDestinationJurisdiction("eu").setPurge(true);
+        script.neighbors.forEach(neighbor -> script.startUnrecordedCall(
+                neighbor.createRequest().setStartMove(purge).build()));
     }
 
     /** The erasures of other customers, which start checkpoints, follow {@code changeCount} changes that the replica holds. */
@@ -304,7 +330,7 @@ class PurgeSpaceTest {
         }
     }
 
-    private static void writeDocument(FaultScript script, Customer customer, int index) {
+    static void writeDocument(FaultScript script, Customer customer, int index) {
         Request.Builder write = customer.createRequest();
         write.getTransactionBuilder()
                 .addOperationsBuilder()
